@@ -46,9 +46,12 @@ final class MoveDiskLossFault {
         List<Runnable> mounts = quorum.stream()
                 .map(machine -> machine.unmountDisk(scheduler.random.nextBoolean(), 100 * MILLISECOND))
                 .toList();
+        // If other shards recovered on the empty disks, the return of the old ones would be a second loss.
+        Runnable resumeReplication = new NetworkFaults(cluster).dropReplicationTo(quorum);
         repairs.forEach(Runnable::run);
         scheduler.runFor(scheduler.random.nextLong(SECOND, 3 * SECOND));
         mounts.forEach(Runnable::run);
+        resumeReplication.run();
     }
 
     /** Returns whether a leader has a simple configuration, while a replica in {@code site} has the joint one. */

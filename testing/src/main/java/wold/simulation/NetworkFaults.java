@@ -3,6 +3,7 @@ package wold.simulation;
 import java.util.BitSet;
 import java.util.List;
 import wold.raft.RaftHost;
+import wold.runtime.Outbox;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.simulation.SimulatedNetwork.Noise;
 
@@ -67,6 +68,14 @@ final class NetworkFaults {
     Runnable dropAppends() {
         return network.addFilter((_, _, type, _) ->
                 type == APPEND_TYPE && scheduler.random.nextBoolean() ? MessageFilter.DROP : MessageFilter.PASS);
+    }
+
+    /** Keeps the replicas of {@code receivers} from catching up, while their queries and votes pass. */
+    Runnable dropReplicationTo(List<SimulatedMachine> receivers) {
+        return network.addFilter((_, receiver, type, _) ->
+                receivers.contains(receiver) && (type == APPEND_TYPE || type == Outbox.BULK_TYPE)
+                        ? MessageFilter.DROP
+                        : MessageFilter.PASS);
     }
 
     /** Loses or delays one shard's replication, or its commit protocol, on all machines or on one. */
