@@ -221,6 +221,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H45](bug-h45-large-outcome-copies.md): Copies of one large outcome exhausted the heap.
 - [H46](bug-h46-full-ledger-under-failovers.md): A full ledger did not drain under failovers.
 - [H47](bug-h47-late-lease-renewal.md): A backup renewed its lease only after DescribeSnapshot.
+- [H48](bug-h48-lost-configuration.md): A recovery waited for a configuration that no disk held.
 - [H50](bug-h50-idle-nodes-lack-cluster-time.md): Idle gateways never became ready after `cluster found`.
 - [H51](bug-h51-replies-take-no-detour.md): Replies took no detour.
 - [H52](bug-h52-cut-off-follower.md): One failed link between two leaders stopped most transactions.

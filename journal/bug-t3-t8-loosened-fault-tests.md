@@ -54,11 +54,11 @@ The extra time is deleted. Without it, 313 seeds of the exempted kind passed, ea
 A catch-up window of 1 to 3 KiB can still need over 60 s: seed 300555 did on an earlier commit, with round trips that the exemption never covered.
 Three later seeds [failed too](bug-t6-catch-up-timeouts.md).
 
-## T7: easier mutations (24e8757). Three of four restored
+## T7: easier mutations (24e8757). Restored
 
 `MutationTest` again runs `NO_ABANDON_AFTER_NOTICE`, `SHARED_MARKS_EXCLUDE_WRITES` and `READ_WAITS_FOR_MARK`, which failed at seeds 8, 30 and 17.
-`FOLLOWER_WAITS_FOR_SYNC` survived 1,000 seeds. The new `SyncOverlapTest.commitsNowhereUntilAFollowerHasSynced` fails with that mutation, and passes without it.
-There is no expected failure for the seeds, which take three minutes and could detect it by chance after any change.
+`FOLLOWER_WAITS_FOR_SYNC` first survived 1,000 seeds, and got `SyncOverlapTest.commitsNowhereUntilAFollowerHasSynced`. With the new fault `QUORUM_SWITCH`
+it failed at seeds 39 and 5 on two commits, so `MutationTest` runs it too.
 
 ## T8: handovers, the generator and the README. Restored
 

@@ -254,3 +254,27 @@ usually remain in the array; the assertion made it fail.
 the new leader 406 ms after the reply. A run with such a transfer now allows 600 ms; the others keep 200.
 
 With these changes, c9700da passes seeds 1 to 100,000.
+
+## Faults of the bugs of 0.2.0
+
+The simulator now runs the production gateway over simulated sockets. Each mutation undoes a fix; the seeds are from different commits.
+
+| bug | fault | mutation | first failing seed |
+| --- | --- | --- | --- |
+| L15 | `REPEATED_PAUSE` | `STAMP_ADVANCES_ON_EVIDENCE` | 87 |
+| L5 | retransmission to a suspended node | `STALE_CONNECTION_STAYS_STALE` | none of 1,500, so it names a scripted test |
+| L17 | `DeleteTable` in a paused node | `OLD_REQUEST_KEEPS_NEWER_TABLE` | 92 |
+| L6 | repeated bytes of a first attempt | `REPEATED_FIRST_ATTEMPT_KEEPS_ITS_NONCE` | 3 |
+| L16 | any | `NO_REFUSAL_AFTER_A_TRANSMISSION`, `REFUSED_WRITE_IS_NOT_UNPROCESSED` | 5, 179 |
+| L18 | `CLOCK_JUMP`, disabled expiry | `EXPIRY_NEEDS_TWO_SITES`, `EXPIRY_IS_FENCED` | 16, 345 |
+| L4 | lookups at the end of the window | `TOKEN_WINDOW_WITHOUT_SLEW` | 162 |
+| L20 | `SpareMachineFault`, `DuplicateNodeFault` | `PEERS_STORE_DISK_EPOCHS` | 7, by a timeout |
+| L21 | `ForeignDiskFault` | `FOREIGN_DISK_IS_REFUSED` | 6 |
+| L22 | `MoveDiskLossFault` | `EMPTY_DISKS_INSIDE_A_MOVE` | 1, by a timeout |
+| L1 | unmounts without witnesses, or with a founding order | `EMPTY_DISKS_DO_NOT_FOUND`, `WITNESS_PREVENTS_FOUNDING` | 63, 35 |
+
+The fixes of L4 and L19 are in `SystemClock` and the TCP handshake, which the simulator replaces. So `CLOCK_SLEW` moves only the wall clock, L4's mutation
+shortens the retention as a slew did, and a duplicate node has its original's name and site.
+
+Three of the new checks were wrong at first. A `DeleteTable` that the network delays equals a new one, so it gets no retransmission delay. The clock of a duplicate
+node did not count for its site. In 10 of 30,000 seeds, the old disks of two sites returned after a shard had recovered on the empty ones, which is a second loss.

@@ -51,7 +51,7 @@ final class TableCycleWorkload implements HttpWorkload {
                     hasTable = isTableActive(reply);
                     if (hasTable) {
                         cluster.scheduler.scheduleTask(
-                                cluster.scheduler.drawLogUniform(200 * MILLISECOND, 10 * SECOND), this::deleteTable);
+                                cluster.scheduler.drawLogUniform(200 * MILLISECOND, 3 * SECOND), this::deleteTable);
                     } else {
                         client.scheduleRetry(this::createTable);
                     }
@@ -63,8 +63,19 @@ final class TableCycleWorkload implements HttpWorkload {
             hasTable = false;
             client.repeatCall("DescribeTable", TABLE, reply -> {
                 checkTableIsActive(reply);
+                sendDeletionToPausedLoops();
                 client.repeatCall("DeleteTable", TABLE, this::handleDeletion);
             });
+        }
+    }
+
+    /** Stands for earlier attempts that have timed out. */
+    private void sendDeletionToPausedLoops() {
+        SimulatedHttpClient.Call call = client.createCall("DeleteTable", TABLE);
+        for (SimulatedLoop loop : cluster.listLoops()) {
+            if (loop.process.getRemainingPauseNanos() > 0) {
+                client.sendRequest(loop, call, client.encodeRequest(loop, call, 1), _ -> {});
+            }
         }
     }
 

@@ -22,6 +22,7 @@ class MutationTest {
                 "NO_ABANDON_AFTER_NOTICE",
                 "SHARED_MARKS_EXCLUDE_WRITES",
                 "READ_WAITS_FOR_MARK",
+                "FOLLOWER_WAITS_FOR_SYNC",
                 "FINAL_AFTER_BEGIN_COMMITS",
                 "DECIDED_WATERMARK",
                 "NOTICE_EXACT_POSITION",

@@ -86,10 +86,18 @@ class SuspensionTest {
         scenario.assertApplied(key, write, next);
     }
 
-    /** The gateway stamps the request itself. It is in the socket before the suspension, or TCP retransmits it afterwards. */
-    @ParameterizedTest
-    @ValueSource(longs = {0, LONG_SUSPENSION_NANOS + SECOND})
-    void refusesHttpRequestThatWasSentBeforeTheResume(long arrivalDelayNanos) {
+    @Test
+    void refusesHttpRequestThatWaitedInItsSocket() {
+        assertGatewayRefusesRequest(0);
+    }
+
+    @Test
+    void refusesHttpRequestThatIsRetransmittedAfterTheResume() {
+        assertGatewayRefusesRequest(LONG_SUSPENSION_NANOS + SECOND);
+    }
+
+    /** The gateway stamps the request itself. */
+    private void assertGatewayRefusesRequest(long arrivalDelayNanos) {
         var client = new SimulatedHttpClient(scenario.cluster);
         scenario.cluster.awaitTable(ItemModel.createDefinition("counters"));
         SimulatedLoop loop =
