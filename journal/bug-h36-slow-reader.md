@@ -11,3 +11,6 @@
 **Test.** `ExpandingResponseTest.sendsWholeResponseToSlowReader`.
 
 **Cost.** One system call per second for each connection with waiting output.
+
+**HTTP/2.** The model tester of this fix showed that streams behind an older one were still reset (`slow_http2_reader_loses_streams`). A stream that only
+lacks the connection's window now expires with that window (`Http2Test.keepsResponseThatWaitsBehindAdvancingStreams`).

@@ -19,8 +19,8 @@ import wold.transaction.protocol.SnapshotState;
 
 /** Authorizes {@link ResetOrder}s, and creates the entries with which each new generation starts. */
 public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
-    /** Each generation has its own snapshot epochs, so that a running backup cannot read another snapshot than its own. */
-    private static final int EPOCHS_PER_GENERATION = Integer.MAX_VALUE / (ResetOrder.MAX_GENERATION + 1);
+    /** Each generation has its own snapshot epochs and table ids, so that no request for a lost one reaches another. */
+    private static final int IDS_PER_GENERATION = Integer.MAX_VALUE / (ResetOrder.MAX_GENERATION + 1);
 
     /** Throws {@link IllegalArgumentException} unless every node of {@code orders} exists after the reset. */
     void checkNodes(List<ResetOrder> orders, ClusterMap map) {
@@ -44,7 +44,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         if (!isMetadataOrder(order, map)) {
             var snapshot = new SnapshotState(
                     SnapshotState.INITIAL.token(),
-                    order.generation() * EPOCHS_PER_GENERATION,
+                    order.generation() * IDS_PER_GENERATION,
                     SnapshotState.Phase.RELEASED,
                     0,
                     0);
@@ -56,8 +56,9 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                             encodeCommand(new Command.SetSnapshot(snapshot))));
         }
         // This version supersedes every lost one that a cache or an older disk still holds.
-        ClusterMap newMap =
-                mapReset.applyTo(map, requesterKey.id()).withVersion(Generations.getFirstTerm(order.generation()));
+        ClusterMap newMap = mapReset.applyTo(map, requesterKey.id())
+                .withVersion(Generations.getFirstTerm(order.generation()))
+                .withMinNextTableId(order.generation() * IDS_PER_GENERATION);
         byte[] changes = ItemChange.encodeAll(List.of(MetadataClient.createReplacement(newMap)), new ByteWriter(0));
         return raft.resetShard(
                 order, mapReset.findRemovedIds(map.topology()), List.of(encodeCommand(new Command.Write(changes))));

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
+import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2FrameCodec;
@@ -226,6 +227,30 @@ class Http2Test {
         server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 0);
         server.advanceClock(Duration.ofSeconds(121));
         connection.closeFuture().sync();
+    }
+
+    @Test
+    void keepsResponseThatWaitsBehindAdvancingStreams() throws Exception {
+        String text = "{" + " ".repeat(20_000) + "}";
+        byte[] large = text.getBytes(UTF_8);
+        List<Stream> unreadStreams = IntStream.range(0, 16)
+                .mapToObj(_ -> send(createHeaders("Echo", large), large, true, false))
+                .toList();
+        server.waitUntil(() -> server.gateway.getStatistics().successTotal() == unreadStreams.size());
+        Stream last = send(createHeaders("Echo", large), large, true, true);
+        server.waitUntil(() -> server.gateway.getStatistics().successTotal() > unreadStreams.size());
+        server.advanceClock(Duration.ofSeconds(15));
+        connection.writeAndFlush(new DefaultHttp2WindowUpdateFrame(70_000)).sync();
+        // This request is read after the window update.
+        long successCount = server.getStatistics().successTotal();
+        send(createHeaders("Scan", SCAN), SCAN, true, true);
+        server.waitUntil(() -> server.gateway.getStatistics().successTotal() > successCount);
+        server.runOnLoop(server.gateway::flush);
+
+        server.advanceClock(Duration.ofSeconds(6));
+        unreadStreams.forEach(stream -> stream.channel().close());
+
+        assertThat(last.body().get()).hasSameSizeAs(text);
     }
 
     @Test

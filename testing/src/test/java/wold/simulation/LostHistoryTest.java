@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.item.ConflictMode;
+import wold.item.TableDefinition;
 import wold.node.NodeLoop;
 import wold.node.ResetPlan;
 import wold.node.ShardReset;
@@ -116,6 +118,15 @@ class LostHistoryTest {
     }
 
     @Test
+    void doesNotReuseTheIdOfALostTable() {
+        var lostId = new AtomicInteger();
+        loseHistory(() -> lostId.set(createTable("sessions")), 0, 1);
+        resetShards();
+
+        assertThat(createTable("accounts")).isGreaterThan(lostId.get());
+    }
+
+    @Test
     void obsoleteDiskServesNoSnapshot() {
         var lostEpoch = new AtomicInteger();
         loseHistory(
@@ -182,6 +193,15 @@ class LostHistoryTest {
     private void resetShards() {
         driver.executePlan(driver.createPlan());
         scenario.scheduler.runFor(10 * SECOND);
+    }
+
+    private int createTable(String name) {
+        var key = new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.S);
+        var table = new TableDefinition(0, name, key, null, 0, false, null, false, ConflictMode.EXCLUSIVE);
+        return callLoop((loop, answer) -> loop.getCatalog()
+                .createTable(
+                        table,
+                        _ -> answer.accept(loop.getCatalog().getTable(name).id())));
     }
 
     private void addKey() {

@@ -18,7 +18,7 @@ public final class Failures {
             NOT_STARTED + "it needs the current tables or access keys, and the metadata group did not answer");
     public static final Response UNKNOWN_KEY = ApiError.UNRECOGNIZED_CLIENT.toResponse(
             "The security token included in the request is invalid: the access key id is unknown");
-    static final Response NOT_FENCED = ApiError.INTERNAL.toResponse(
+    public static final Response NOT_FENCED = ApiError.INTERNAL.toResponse(
             "The change is stored, but a shard has not confirmed it. Repeat the request until it succeeds");
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
             "Requested resource not found: a table was deleted during the request");

@@ -22,6 +22,8 @@ import wold.node.NodeLoop;
 import wold.node.ReplicaInventory;
 import wold.node.snapshot.SnapshotApi;
 import wold.placement.Membership;
+import wold.placement.catalog.Catalog;
+import wold.placement.map.MapStatus;
 import wold.placement.map.Requester;
 import wold.routing.Member;
 
@@ -77,6 +79,9 @@ public final class OperatorApi {
                         _ -> new FoundShardsOperation(node),
                         "ResetShards",
                         requester -> new ResetShardsOperation(node, requester.accessKey()),
+                        "FenceShards",
+                        _ -> (_, callback) ->
+                                loop.getCatalog().refresh(status -> fenceShards(loop.getCatalog(), status, callback)),
                         "ListCachedKeyIds",
                         _ -> (_, callback) ->
                                 renderJson(_ -> node.getMap().accessKeys().keySet(), callback),
@@ -108,6 +113,15 @@ public final class OperatorApi {
         return reason == null
                 ? Response.createText(200, TEXT, "ready\n")
                 : Response.createText(503, TEXT, reason + "\n");
+    }
+
+    private static void fenceShards(Catalog catalog, MapStatus refreshStatus, Consumer<Response> callback) {
+        if (refreshStatus == MapStatus.OK) {
+            catalog.fenceShards(
+                    status -> callback.accept(status == MapStatus.OK ? Response.EMPTY_JSON : Failures.NOT_FENCED));
+        } else {
+            callback.accept(Failures.CATALOG_UNREADABLE);
+        }
     }
 
     private static void removeNode(

@@ -50,6 +50,11 @@ public record ClusterMap(
         return new ClusterMap(clusterId, newVersion, topology, nextTableId, tables, accessKeys, inheritedTables);
     }
 
+    public ClusterMap withMinNextTableId(int minId) {
+        return new ClusterMap(
+                clusterId, version, topology, Math.max(nextTableId, minId), tables, accessKeys, inheritedTables);
+    }
+
     public ClusterMap withTopology(Topology newTopology) {
         return new ClusterMap(clusterId, version, newTopology, nextTableId, tables, accessKeys, inheritedTables);
     }

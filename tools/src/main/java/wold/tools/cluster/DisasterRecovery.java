@@ -104,6 +104,8 @@ public final class DisasterRecovery {
                 SERVING_TIMEOUT,
                 "the cluster does not serve every shard",
                 () -> ClusterStatus.fetchStatus(client).isServing());
+        // A node that is cut off may still have the lost map, with its tables and keys.
+        client.callCluster("FenceShards", Map.of());
     }
 
     private void resetShards(List<ResetOrder> orders, MapReset mapReset) {

@@ -174,6 +174,9 @@ class DisasterRecoveryTest {
 
         assertThat(client.callCluster("ListAccessKeys", Map.of()).findValuesAsString("AccessKeyId"))
                 .containsExactlyInAnyOrder(keptId, cluster.getClusterFile().accessKeyId());
+        assertThat(cluster.getClusterFile().nodes())
+                .anySatisfy(node -> assertThat(PrivateFiles.readText(cluster.getLogFile(node.name())))
+                        .containsPattern("operation=FenceShards .*status=200"));
     }
 
     @Test
