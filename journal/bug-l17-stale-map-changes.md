@@ -16,3 +16,7 @@
   A table now stores the cluster time at which it was created or published, and a change with an earlier stamp gets 503. A connection's stamp lags by
   up to 250 ms, so `CreateTable` and `PublishTables` answer 400 ms after that time, which is this fix's cost. Four cases of `DelayedTableRequestTest` fail
   without the check, and `check-clients/short_pause_deletes_new_table` passes. A request that the network delivers after the creation is a new request.
+- **After a recovery.** That check caused a bug, which the model tester of the gateway fixes found (`recovery_blocks_table_changes`). After a restart of all nodes,
+  cluster time continued from an old replica, while the recovered map had a later activation, so every change of that table got 503. The reset now lowers such an
+  activation to the current time. Advancing the clock was rejected on paper, because a jump makes the requests in flight stale.
+  `LostHistoryTest.deletesATableWhoseActivationFollowsTheRecoveredClusterTime` fails without the fix.

@@ -14,6 +14,10 @@ public record TableHistory(long activationMillis, int settingsVersion, boolean r
         return new TableHistory(activationMillis, settingsVersion + 1, restored, restorePoint);
     }
 
+    public TableHistory withActivationMillis(long clusterMillis) {
+        return new TableHistory(clusterMillis, settingsVersion, restored, restorePoint);
+    }
+
     /** Records that the table gets its name at {@code clusterMillis}. */
     public TableHistory withActivation(long clusterMillis, int nextTableId) {
         return new TableHistory(

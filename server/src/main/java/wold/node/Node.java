@@ -145,7 +145,11 @@ public final class Node implements AutoCloseable {
                             .map(order -> Map.entry(
                                     order.shard(),
                                     hasMap && getMap().version() == map.version()
-                                            ? reset.applyOrder(loop.getRaft(), order, map)
+                                            ? reset.applyOrder(
+                                                    loop.getRaft(),
+                                                    order,
+                                                    map,
+                                                    loop.getDatabase().getClusterMillis())
                                             : ResetResult.PENDING))
                             .toList());
                 })

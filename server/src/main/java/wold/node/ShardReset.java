@@ -3,6 +3,7 @@ package wold.node;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import wold.item.TableDefinition;
 import wold.placement.MapReset;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
@@ -37,7 +38,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         }
     }
 
-    ResetResult applyOrder(RaftHost raft, ResetOrder order, ClusterMap map) {
+    ResetResult applyOrder(RaftHost raft, ResetOrder order, ClusterMap map, long clusterMillis) {
         if (!map.accessKeys().containsValue(requesterKey)) {
             return ResetResult.KEY_REVOKED;
         }
@@ -59,6 +60,12 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         ClusterMap newMap = mapReset.applyTo(map, requesterKey.id())
                 .withVersion(Generations.getFirstTerm(order.generation()))
                 .withMinNextTableId(order.generation() * IDS_PER_GENERATION);
+        // After a restart of all nodes, cluster time continues from a replica that can be older than the cached map.
+        for (TableDefinition table : newMap.tables().values()) {
+            if (table.history().activationMillis() > clusterMillis) {
+                newMap = newMap.withTable(table.withHistory(table.history().withActivationMillis(clusterMillis)));
+            }
+        }
         byte[] changes = ItemChange.encodeAll(List.of(MetadataClient.createReplacement(newMap)), new ByteWriter(0));
         return raft.resetShard(
                 order, mapReset.findRemovedIds(map.topology()), List.of(encodeCommand(new Command.Write(changes))));

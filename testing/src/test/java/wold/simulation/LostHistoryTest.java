@@ -127,6 +127,27 @@ class LostHistoryTest {
     }
 
     @Test
+    void deletesATableWhoseActivationFollowsTheRecoveredClusterTime() {
+        var api = new SimulatedApi(cluster);
+        Runnable resumeReplication = cluster.network.addFilter((_, target, type, _) ->
+                target.site == SITE_C && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.scheduler.runFor(90 * SECOND);
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("orders"));
+        scenario.scheduler.runFor(3 * SECOND);
+        cluster.machines.forEach(Scenario::killMachine);
+        for (int site : List.of(SITE_A, SITE_B)) {
+            cluster.listSite(site).forEach(machine -> machine.unmountDisk(true, SimulatedMachine.UNTIL_STARTED));
+        }
+        resumeReplication.run();
+        cluster.machines.forEach(SimulatedMachine::startProcess);
+        scenario.scheduler.runFor(10 * SECOND);
+        resetShards();
+
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("DeleteTable", "{'TableName':'orders'}")))
+                .isEmpty();
+    }
+
+    @Test
     void obsoleteDiskServesNoSnapshot() {
         var lostEpoch = new AtomicInteger();
         loseHistory(
