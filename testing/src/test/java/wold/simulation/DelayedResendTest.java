@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.gateway.http.HttpSettings;
 import wold.simulation.RecordingClient.Write;
+import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.support.TransactionSettings;
@@ -80,6 +81,22 @@ class DelayedResendTest {
         scenario.commitWrite(SITE_A, write);
         scenario.dropMessages(Scenario.REPLY);
         assertThat(scenario.sendOnce(Scenario.SITE_B, write)).isEqualTo(new Result.Unknown());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L43: a coordinator that lacks a vote cannot know that the notices reported the commit",
+            withExceptions = AssertionError.class)
+    void doesNotReportACommittedTokenAsInProgressIfItsCoordinatorLacksAVote() {
+        Write write = scenario.createTransaction(scenario.createKey(Scenario.REMOTE_SHARD));
+        var noticeCount = scenario.countMessages(Scenario.NOTICE);
+        scenario.cluster.network.addFilter((_, _, type, _) ->
+                type == Scenario.VOTE_REPORT && noticeCount.get() > 0 ? MessageFilter.DROP : MessageFilter.PASS);
+        Result firstResult = scenario.sendOnce(Scenario.SITE_B, write);
+        if (!(firstResult instanceof Result.Committed)) {
+            throw new IllegalStateException("firstResult=" + firstResult + ", expected Committed");
+        }
+        assertThat(scenario.sendOnce(SITE_A, write)).isNotEqualTo(new Result.InProgress());
     }
 
     private void sendFirstWrites(int skewSeconds) {
