@@ -33,6 +33,22 @@ runs again under a derived ledger key, so its first record still answers if a la
 One table of a backup can be restored as an export, and then skipped the wait by its wall-clock time. An export that Wold wrote now always waits
 (the second case of the test above, which failed). So no wall clock decides for a token that Wold confirmed.
 
+Such a restore also had no `RestorePoint`, so a plain write's retry applied twice (`export_restore_doubles_plain_write`, by the model tester of the ledger fixes).
+The summary now has the lineage and the epoch. The export case of `ReplayClusterTest.appliesAPlainWriteOnceAcrossARestoreWithoutTheTokenWait` failed before.
+
+## Repeated restores
+
+That tester also restored an older backup and then a newer one (`second_restore_misreports_plain_write`). A plain write that the table contained got the
+failed condition from between the restores, and one that was reverted twice got a mismatch. Its evaluations used the two ledger keys that are meant for
+calls with equal ids, and a rejection had no epoch.
+
+**Fix.** The evaluations form a chain of keys (`EvaluationKeys`), and the last one that the table reflects answers. A rejection ends the chain, and also answers
+if the table reflects none. Preferring the first valid record was rejected on paper: it confirms a reverted write after a restore from a backup of the restored table.
+
+**Tests.** In `RestoredTableResendTest`, `appliesAPlainWriteOnceAfterEachRestoreThatRevertsIt` and `replaysTheEvaluationOfAPlainWriteThatTheRestoredBackupReflects` failed before.
+
+**Cost.** A plain write to a restored table takes five times as many ledger lookups, in memory.
+
 ## Still open
 
 - An export from AWS skips the wait once it is a day old. Waiting would delay every migration, which both releases start at once.

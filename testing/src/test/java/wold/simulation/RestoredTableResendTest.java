@@ -58,6 +58,49 @@ class RestoredTableResendTest {
     }
 
     @Test
+    void appliesAPlainWriteOnceAfterEachRestoreThatRevertsIt() {
+        Backup backup = createBackup();
+        sendWrite("UpdateItem", "call");
+        for (int restoreCount = 0; restoreCount < 3; restoreCount++) {
+            restoreBackup(backup);
+            assertThat(sendWrite("UpdateItem", "call")).isOne();
+            assertThat(sendWrite("UpdateItem", "call")).isOne();
+        }
+    }
+
+    @Test
+    void replaysTheEvaluationOfAPlainWriteThatTheRestoredBackupReflects() {
+        Backup earlier = createBackup();
+        assertThat(sendConditionalUpdate()).isEmpty();
+        Backup later = createBackup();
+        // The restore creates the item, so the condition fails.
+        restoreBackup(earlier);
+        assertThat(sendConditionalUpdate()).isEqualTo("ConditionalCheckFailedException");
+
+        restoreBackup(createBackup());
+        assertThat(sendConditionalUpdate()).isEqualTo("ConditionalCheckFailedException");
+
+        restoreBackup(earlier);
+        api.sendSuccessfulRequest("DeleteItem", "{" + KEY.formatted("accounts") + "}");
+        assertThat(sendConditionalUpdate()).isEqualTo("ConditionalCheckFailedException");
+
+        restoreBackup(later);
+        assertThat(sendConditionalUpdate()).isEmpty();
+        assertThat(readWriteCount("accounts")).isOne();
+    }
+
+    @Test
+    void replaysTheSecondEvaluationOfAPlainWriteAfterTheFirstHasExpired() {
+        Backup backup = createBackup();
+        sendWrite("UpdateItem", "call");
+        scenario.scheduler.runFor(100 * Scheduler.SECOND);
+        restoreBackup(backup);
+        sendWrite("UpdateItem", "call");
+        scenario.scheduler.runFor(590 * Scheduler.SECOND);
+        assertThat(sendWrite("UpdateItem", "call")).isOne();
+    }
+
+    @Test
     void neitherConfirmsNorRepeatsAPartlyRevertedTransaction() {
         Backup backup = createBackup();
         String action = "{'Update':" + UPDATE.formatted("merchants") + "}";
@@ -100,6 +143,17 @@ class RestoredTableResendTest {
                 .hasToString("{}");
         api.invocationId = null;
         return readWriteCount("accounts");
+    }
+
+    /** Returns the error type. */
+    private String sendConditionalUpdate() {
+        api.invocationId = "conditional";
+        JsonNode response = api.sendRequest(
+                "UpdateItem",
+                "{'ConditionExpression':'attribute_not_exists(k)',"
+                        + UPDATE.formatted("accounts").substring(1));
+        api.invocationId = null;
+        return SimulatedApi.getErrorType(response);
     }
 
     private static String formatCheck(String condition) {

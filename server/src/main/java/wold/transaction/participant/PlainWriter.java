@@ -18,6 +18,7 @@ import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
+import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 import wold.transaction.replica.ShardLeader;
@@ -69,13 +70,15 @@ public final class PlainWriter {
         WriteId id = write.requestId();
         Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(write);
         Digest freeKey = null;
+        boolean isReevaluation = false;
         if (id != null) {
-            for (Digest key : id.listLedgerKeys(payload).reversed()) {
+            for (Digest firstKey : id.listLedgerKeys(payload).reversed()) {
+                Digest key = findCurrentKey(leader, write.resendContext(), id, payload, firstKey);
                 LedgerEntry entry = tokens.findEntry(leader, key, write.resendContext());
                 if (entry == null) {
                     freeKey = key;
-                } else if (id.matchesEntry(payload, entry.payload())
-                        && write.resendContext().countRevertedWrites(entry.origin()) == 0) {
+                    isReevaluation = !key.equals(firstKey);
+                } else if (id.matchesEntry(payload, entry.payload())) {
                     if (id.isOvertakenBy(payload, entry.payload())) {
                         Digest claimKey = WriteId.getClaimKey(key, payload);
                         LedgerEntry claim = tokens.findEntry(leader, claimKey, write.resendContext());
@@ -130,8 +133,16 @@ public final class PlainWriter {
                         services.router.getSiteDelayNanos(caller.nodeId()),
                         () -> resumeWrite(leader, caller, write));
         if (!isWaiting && !refuseWithoutMemory(leader, caller, operation.key().length + effect.getItemBytes())) {
-            appendWrite(leader, caller, write, freeKey, payload, effect);
+            appendWrite(leader, caller, write, freeKey, isReevaluation, payload, effect);
         }
+    }
+
+    private Digest findCurrentKey(
+            ShardLeader leader, ResendContext context, WriteId id, Digest payload, Digest firstKey) {
+        return context.restorePoints().isEmpty()
+                ? firstKey
+                : new EvaluationKeys(id, payload, context, key -> tokens.findEntry(leader, key, context))
+                        .findCurrentKey(firstKey);
     }
 
     public void handleDropTable(ShardLeader leader, Caller caller, int tableId) {
@@ -216,6 +227,7 @@ public final class PlainWriter {
             Caller caller,
             Request.Write write,
             @Nullable Digest ledgerKey,
+            boolean isReevaluation,
             Digest payload,
             TailItems.Effect effect) {
         if (effect.reason().code() == Reason.Code.THROTTLED) {
@@ -239,11 +251,13 @@ public final class PlainWriter {
                 ? leader.appendCommand(new Command.Write(changes), true)
                 : tokens.appendResult(
                         leader,
-                        ledgerKey,
+                        isReevaluation && change == null ? EvaluationKeys.getRejectionKey(ledgerKey) : ledgerKey,
                         payload,
                         result,
                         changes,
-                        write.resendContext().createOrigin(change == null ? 0 : leader.snapshot.getLastCutEpoch()));
+                        write.resendContext()
+                                .createOrigin(
+                                        change == null && !isReevaluation ? 0 : leader.snapshot.getLastCutEpoch()));
         if (change != null && change.isWrite()) {
             items.addWrite(leader, effect, index);
         }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -254,21 +255,32 @@ class ReplayClusterTest {
         return JsonMapper.shared().readTree(output.toByteArray()).get("Status").asString();
     }
 
-    @Test
-    void appliesAPlainWriteOnceAcrossARestoreWithoutTheTokenWait(@TempDir Path backupDirectory) {
-        createTable("restored", "id");
-        String update = ADD.formatted("a", 1).replace("counters", "restored");
-        sendRequest("UpdateItem", update, "amz-sdk-invocation-id", "restored").required("Attributes");
-        runClusterCommand("backup", "--output=" + backupDirectory, "--table=restored");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesAPlainWriteOnceAcrossARestoreWithoutTheTokenWait(
+            boolean isReadAsExport, @TempDir Path backupDirectory) {
+        String name = "restored_" + isReadAsExport;
+        createTable(name, "id");
+        String update = ADD.formatted("a", 1).replace("counters", name);
+        sendRequest("UpdateItem", update, "amz-sdk-invocation-id", name).required("Attributes");
+        runClusterCommand("backup", "--output=" + backupDirectory, "--table=" + name);
         String laterAction =
                 "{'Update':" + update.replace("'a'", "'b'").replace(",'ReturnValues':'UPDATED_NEW'", "") + "}";
-        assertThat(sendTransaction("reverted", laterAction)).isEqualTo("{}");
-        sendRequest("DeleteTable", "{'TableName':'restored'}").required("TableDescription");
-        runClusterCommand("restore", "--input=" + backupDirectory, "--skip-token-wait");
-        JsonNode replay = sendRequest("UpdateItem", update, "amz-sdk-invocation-id", "restored");
+        assertThat(sendTransaction("reverted_" + name, laterAction)).isEqualTo("{}");
+        sendRequest("DeleteTable", "{'TableName':'" + name + "'}").required("TableDescription");
+        if (isReadAsExport) {
+            runClusterCommand(
+                    "restore",
+                    "--input=" + backupDirectory.resolve("AWSDynamoDB/" + name),
+                    "--partition-key=id:S",
+                    "--skip-token-wait");
+        } else {
+            runClusterCommand("restore", "--input=" + backupDirectory, "--skip-token-wait");
+        }
+        JsonNode replay = sendRequest("UpdateItem", update, "amz-sdk-invocation-id", name);
         assertThat(replay.requiredAt("/Attributes/n/N").asString()).isEqualTo("1");
-        assertThat(sendTransaction("reverted", laterAction)).isEqualTo("{}");
-        assertThat(sendRequest("GetItem", "{'TableName':'restored','Key':{'id':{'S':'b'}}}")
+        assertThat(sendTransaction("reverted_" + name, laterAction)).isEqualTo("{}");
+        assertThat(sendRequest("GetItem", "{'TableName':'" + name + "','Key':{'id':{'S':'b'}}}")
                         .at("/Item/n/N")
                         .asInt(0))
                 .as("a write from after the snapshot")

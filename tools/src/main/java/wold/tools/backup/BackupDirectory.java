@@ -119,7 +119,9 @@ record BackupDirectory(Path path) {
                             table.files().stream()
                                     .mapToLong(DataFile::itemCount)
                                     .sum())
-                    .put("outputFormat", "DYNAMODB_JSON");
+                    .put("outputFormat", "DYNAMODB_JSON")
+                    .put("woldLineageId", table.schema().lineageId())
+                    .put("woldEpoch", manifest.epoch());
             JsonFiles.writeFile(getExportDirectory(name).resolve(FILE_LIST_NAME), JsonFiles.encodeLines(table.files()));
             JsonFiles.writeFile(
                     getExportDirectory(name).resolve(SUMMARY_NAME), JsonFiles.encodeLines(List.of(summary)));

@@ -1,5 +1,7 @@
 package wold.tools.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
@@ -8,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -26,7 +29,13 @@ record TableExport(
         @Nullable Instant dynamoDbExportTime) {
     private static final int MAX_SEARCH_DEPTH = 8;
 
-    private record Summary(String tableArn, Instant exportTime, long itemCount) {}
+    /** Only an export that Wold wrote has {@code woldLineageId} and {@code woldEpoch}, since release 0.3.0. */
+    private record Summary(
+            String tableArn,
+            Instant exportTime,
+            long itemCount,
+            @JsonSetter(nulls = Nulls.SET) @Nullable String woldLineageId,
+            @JsonSetter(nulls = Nulls.SET) @Nullable Integer woldEpoch) {}
 
     /** {@code keys} come from the command line: a DynamoDB export does not name its table's keys. */
     static List<TableExport> readExports(Path inputDirectory, List<KeyAttribute> keys) {
@@ -111,10 +120,10 @@ record TableExport(
         }
         String tableName = summary.tableArn().substring(summary.tableArn().lastIndexOf('/') + 1);
         return new TableExport(
-                TableSchema.createWithKeys(tableName, keys),
+                TableSchema.createWithLineage(tableName, keys, summary.woldLineageId()),
                 summaryFile.resolveSibling(".").normalize(),
                 files,
-                0,
+                Objects.requireNonNullElse(summary.woldEpoch(), 0),
                 json.path("exportArn").asString("").contains(BackupDirectory.ARN_ACCOUNT)
                         ? null
                         : summary.exportTime());

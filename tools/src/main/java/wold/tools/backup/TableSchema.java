@@ -39,7 +39,11 @@ record TableSchema(
     private static final String NOT_FOUND = "ResourceNotFoundException";
 
     static TableSchema createWithKeys(String name, List<KeyAttribute> keys) {
-        return new TableSchema(name, keys, "", null, null, false, null, null);
+        return createWithLineage(name, keys, null);
+    }
+
+    static TableSchema createWithLineage(String name, List<KeyAttribute> keys, @Nullable String lineageId) {
+        return new TableSchema(name, keys, "", null, null, false, lineageId, null);
     }
 
     /** Returns nothing if the table is absent or being deleted. */
