@@ -20,3 +20,17 @@
   cluster time continued from an old replica, while the recovered map had a later activation, so every change of that table got 503. The reset now lowers such an
   activation to the current time. Advancing the clock was rejected on paper, because a jump makes the requests in flight stale.
   `LostHistoryTest.deletesATableWhoseActivationFollowsTheRecoveredClusterTime` fails without the fix.
+
+## Still open: a delay in the network
+
+The simulator showed that a `DeleteTable` which arrives after the table was created again deletes the new table.
+
+**What no node can decide.** Host A deletes a table at 1 s and creates it again at 2 s. In one execution, a proxy holds A's first attempt, dated 0, until 7 s.
+In the other, host B, whose clock lags by 7 s, deletes the new table through that proxy at 7 s, with the date 0. The node gets the same bytes at the same time,
+and must refuse the first and apply the second. An invocation id would distinguish them only if A's second request is a retry of the same call; table changes record none.
+
+**Rejected on paper.** The connection's `DelayEstimator` proves no departure time. It takes a connection's idle time for a delay if the connection was opened in advance,
+or if a proxy sends a lagging client's request after another client's. A valid change would then get 503 once for each such connection, which can exhaust an SDK's retries.
+It also misses a delay inside a proxy, and dates have a resolution of one second.
+
+**Test.** `DelayedTableRequestTest.keepsNewerTableAfterNetworkDelay` is expected to fail.

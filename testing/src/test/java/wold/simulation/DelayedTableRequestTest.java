@@ -6,6 +6,7 @@ import static wold.simulation.Scheduler.SECOND;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request waits in a paused gateway while its table is deleted and created again. */
 class DelayedTableRequestTest {
@@ -19,12 +20,20 @@ class DelayedTableRequestTest {
 
     @Test
     void keepsNewerTableAfterThreeSecondPause() {
-        assertNewerTableRemains(3);
+        assertNewerTableRemains(3, 3);
     }
 
     @Test
     void keepsNewerTableAfterSevenSecondPause() {
-        assertNewerTableRemains(7);
+        assertNewerTableRemains(7, 7);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L17: a DeleteTable that the network delayed is identical to a new one from a lagging clock",
+            withExceptions = AssertionError.class)
+    void keepsNewerTableAfterNetworkDelay() {
+        assertNewerTableRemains(7, 0);
     }
 
     @ParameterizedTest
@@ -56,9 +65,10 @@ class DelayedTableRequestTest {
                 .isEmpty();
     }
 
-    private void assertNewerTableRemains(long pauseSeconds) {
+    /** The request spends {@code pauseSeconds} of its {@code delaySeconds} in the gateway. */
+    private void assertNewerTableRemains(long delaySeconds, long pauseSeconds) {
         sendSuccessfulRequest("CreateTable", DEFINITION);
-        long resumeNanos = scenario.scheduler.getNanos() + pauseSeconds * SECOND;
+        long resumeNanos = scenario.scheduler.getNanos() + delaySeconds * SECOND;
         sendSuccessfulRequest("DeleteTable", TABLE);
         sendSuccessfulRequest("CreateTable", DEFINITION);
         sendSuccessfulRequest("PutItem", "{'TableName':'orders','Item':{'k':{'N':'1'}}}");

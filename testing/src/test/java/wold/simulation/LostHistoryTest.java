@@ -138,6 +138,8 @@ class LostHistoryTest {
         for (int site : List.of(SITE_A, SITE_B)) {
             cluster.listSite(site).forEach(machine -> machine.unmountDisk(true, SimulatedMachine.UNTIL_STARTED));
         }
+        // A ping in flight would carry cluster time to the new processes.
+        scenario.scheduler.runFor(SECOND);
         resumeReplication.run();
         cluster.machines.forEach(SimulatedMachine::startProcess);
         scenario.scheduler.runFor(10 * SECOND);
