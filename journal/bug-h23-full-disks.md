@@ -42,3 +42,14 @@ half of its reserve, each shard tries a snapshot every 30 s. Each node has 8 MiB
 
 **Open.** A snapshot needs space beside the rows that it replaces (`LowSpaceTest.replacesAShardThatIsLargerThanTheFreeSpace`, expected to fail). Erasing the
 replica first was rejected, since a full node must keep its data.
+
+## Regression: a paused follower stopped reads
+
+**Found by** a model tester (storage): `paused_follower_stops_reads`. A follower with 55 MiB free missed 3 MB, and every read timed out once another site was down.
+
+**Cause.** Below 12% of the reserve it dropped every large catch-up append, because it did not know the size of the backlog.
+
+**Fix.** An append states that size, and the follower accepts up to a quarter of its space above 2% of the reserve. The script passes, and the three accepting cases of
+`FullFollowerTest.catchesUpOnlyIfTheBacklogFits` failed before. It costs one byte per append.
+
+**Open.** A snapshot still leaves 12% of the reserve, even if a quorum needs it (`LowSpaceTest.installsASmallSnapshotBelowTheMinimumReserve`, expected to fail).

@@ -28,3 +28,19 @@ all sites. Two old copies equal two reboots in the same way.
 `oldCopyWithItsWitnessAndAnEmptyDiskElectNoLeader` is expected to fail.
 
 **Cost.** Per replica, one message to each member and one log record on each, every 5 s. An idle node therefore syncs its log too.
+
+## Regression: renewals filled the log of a full disk
+
+**Found by** a model tester (disks): `idle_epochs_exhaust_full_disks`. With no free byte at two sites, reads stopped after 150 s without a write.
+
+**Cause.** A full node logged each renewal of the third site. Each shard renewed at its own time, so each record took a frame of 4 KiB.
+
+**Fix.** All groups of a loop renew in the same tick. Below 12% of the reserve, a peer's renewal stays in memory until a checkpoint or until there is
+space. The epoch of a new recovery is still written at once. The script passes, at 0.4 frames per second instead of 4.5.
+
+**Tests.** In `FullFollowerTest`, `logsNoEpochRenewalOnAFullDisk` and `batchesTheEpochRenewalsOfIdleShards` failed before.
+`OldCopyTest.peerStoresDeferredEpochsOnceItHasSpace` covers the later write.
+
+**Cost.** A node that restarts with under 61 MiB free forgets the deferred renewals, so it does not recognize a peer's copy from that period.
+
+**Limit.** Clock entries, one per 10 s for the metadata group and each shard with tokens, still use the log of a disk without a free byte.

@@ -16,6 +16,7 @@ public final class DiskFence {
     private final RaftLoop loop;
     private final RaftGroup group;
     private final GroupStorage storage;
+    /** No renewal starts within an election timeout after this time. */
     private long renewalNanos;
     /** Whether the last increment of the epoch is unsynced. A peer that knew it would refuse this disk after a crash. */
     private boolean isRenewing;
@@ -52,7 +53,7 @@ public final class DiskFence {
             return false;
         }
         if (claimedEpoch > knownEpoch) {
-            storage.raiseDiskEpoch(senderId, new DiskEpoch(claimedEpoch, 0));
+            storage.observeDiskEpoch(senderId, new DiskEpoch(claimedEpoch, 0));
         }
         return true;
     }
@@ -76,11 +77,13 @@ public final class DiskFence {
     }
 
     /**
-     * Called periodically on a current replica. The other members then recognize any earlier copy of its disk. It needs a
+     * Called once per election timeout. The other members then recognize any earlier copy of its disk. It needs a
      * leader, because an isolated copy would otherwise increment its epoch until it reaches the newest.
      */
     void renewEpoch() {
-        if (loop.nowNanos - renewalNanos >= loop.settings.electionTimeoutNanos()
+        if (group.isReady()
+                && !group.isRecovering()
+                && loop.nowNanos - renewalNanos >= loop.settings.electionTimeoutNanos()
                 && (group.getLeader() != null
                         || (group.getLeaderId() != PeerStatus.NO_NODE && group.follower.getMatchIndex() > 0))
                 && !isRenewing
@@ -102,7 +105,6 @@ public final class DiskFence {
         var notice = new RaftMessage.EpochNotice(Map.of(loop.nodeId, epoch));
         loop.syncQueue.runAfterSync(() -> {
             isRenewing = false;
-            renewalNanos = loop.nowNanos;
             listOtherMembers().forEach(nodeId -> group.sendMessage(nodeId, notice));
         });
     }
@@ -145,7 +147,7 @@ public final class DiskFence {
     void recordPeerEpochs(Map<Integer, DiskEpoch> epochsByNodeId) {
         epochsByNodeId.forEach((nodeId, epoch) -> {
             if (nodeId != loop.nodeId) {
-                storage.raiseDiskEpoch(nodeId, epoch);
+                storage.observeDiskEpoch(nodeId, epoch);
             }
         });
     }

@@ -511,8 +511,8 @@ public final class RaftGroup implements Replica {
             compactLog(logShareBytes);
             if (recovery == null) {
                 storage.updateWitness(commitIndex);
-                diskFence.renewEpoch();
             }
+            storage.writeDeferredEpochs();
         }
         long logBytes = log.getByteCount(log.getBaseIndex(), log.getLastIndex());
         loop.logBytes += logBytes - countedLogBytes;

@@ -43,6 +43,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     private final GroupRotation applyRotation;
 
     private long tickClockNanos;
+    private long epochRenewalNanos;
     private int handledRollbackCount;
     private boolean isBacklogScheduled;
 
@@ -117,6 +118,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             loop.tickingGroups.remove().tick();
         }
         maintenanceRotation.visitDueGroups(loop.nowNanos);
+        if (loop.nowNanos - epochRenewalNanos >= loop.settings.electionTimeoutNanos()) {
+            // All groups renew in one tick, so that their records share a log frame, here and on the other members.
+            epochRenewalNanos = loop.nowNanos;
+            groups.forEach(group -> group.diskFence.renewEpoch());
+        }
         applyRotation.visitDueGroups(loop.nowNanos);
         loop.lazyLeaders.expireEntries(loop.nowNanos);
         loop.peers.forEach(Peer::sendBacklog);

@@ -8,7 +8,7 @@ public interface LoopStorage {
     /** Below this {@link #getReservePercent}, deletions of items are refused too. */
     int LOW_RESERVE_PERCENT = 50;
 
-    /** A catch-up leaves this share of the reserve for elections, table deletions and compactions. */
+    /** A snapshot or a large backlog leaves this share of the reserve for elections, table deletions and compactions. */
     int MIN_RESERVE_PERCENT = 12;
 
     /**
@@ -44,6 +44,11 @@ public interface LoopStorage {
 
     /** Returns whether the node should admit new writes. Records and applied rows are accepted regardless. */
     Pressure getPressure();
+
+    /** Returns the free disk space below which the pressure is {@link Pressure#DISK_FULL}. */
+    default long getReserveBytes() {
+        return 0;
+    }
 
     /** Returns the share of the disk's reserve that will be free after a checkpoint, from 0 to 100. */
     default int getReservePercent() {

@@ -201,6 +201,11 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     }
 
     @Override
+    public long getReserveBytes() {
+        return rows.context.settings().reserveBytes();
+    }
+
+    @Override
     public int getReservePercent() {
         return checkpointer.getReservePercent();
     }

@@ -41,7 +41,9 @@ final class FakeStorage implements LoopStorage {
     final FakeScratchFile scratchFile;
     Pressure pressure = Pressure.NONE;
     int reservePercent = 100;
+    long reserveBytes = 16 << 20;
     long deletionCount;
+    long syncCount;
     long stallNanos;
     boolean canAcceptEntries = true;
 
@@ -100,6 +102,7 @@ final class FakeStorage implements LoopStorage {
         }
         hasOpenRecords = false;
         isSyncing = true;
+        syncCount++;
         long batch = openBatch++;
         int recordCount = unsyncedRecords.size();
         Runnable checkpoint = checkpointAfterSync;
@@ -124,6 +127,11 @@ final class FakeStorage implements LoopStorage {
         return unsyncedRecords.stream()
                 .mapToLong(unsynced -> unsynced.body().length)
                 .sum();
+    }
+
+    @Override
+    public long getReserveBytes() {
+        return reserveBytes;
     }
 
     @Override

@@ -91,6 +91,52 @@ class FullFollowerTest {
         cluster.runUntil(10_000, () -> cluster.getNode(3).getStatus(0).lastIndex() >= commitIndex);
     }
 
+    /** 1,000 commands exceed the log's memory, so the leader spills them. */
+    @ParameterizedTest
+    @CsvSource({"1,100,10,true", "2,100,10,true", "2,1000,10,true", "2,1000,5,false", "2,100,1,false"})
+    void catchesUpOnlyIfTheBacklogFits(int crashedNodeId, int commandCount, int reservePercent, boolean expected) {
+        cluster.getNode(3).storage.reserveBytes = 512 << 20;
+        cluster.getNode(3).storage.reservePercent = reservePercent;
+        pauseFollower();
+        for (int count = 0; count < commandCount; count += 100) {
+            cluster.appendCommands(100, 10_000);
+            cluster.runFor(1_000);
+        }
+        long commitIndex = leader.getCommitIndex();
+
+        cluster.getNode(crashedNodeId).crash();
+        cluster.runFor(10_000);
+
+        assertThat(cluster.getNode(3).getStatus(0).appliedIndex() >= commitIndex)
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void logsNoEpochRenewalOnAFullDisk() {
+        cluster.getNode(2).storage.reservePercent = 0;
+        setPressure(2, Pressure.DISK_FULL);
+        setPressure(1, Pressure.DISK_FULL);
+        cluster.runFor(10_000);
+        int recordCount = cluster.getNode(2).disk.records.size();
+
+        cluster.runFor(60_000);
+
+        assertThat(cluster.getNode(2).disk.records.size()).isEqualTo(recordCount);
+    }
+
+    @Test
+    void batchesTheEpochRenewalsOfIdleShards() {
+        TestCluster largeCluster = TestCluster.startCluster(3, 3, 120, RaftSettings.DEFAULT);
+        largeCluster.runFor(10_000);
+        FakeStorage storage = largeCluster.getNode(2).storage;
+        long syncCount = storage.syncCount;
+
+        largeCluster.runFor(20_000);
+
+        // Three nodes renew four times each, and the notices of one node can span two batches.
+        assertThat(storage.syncCount - syncCount).isBetween(4L, 24L);
+    }
+
     @Test
     void transfersLeadershipFromABlockedDiskToAFullOne() {
         setPressure(2, Pressure.DISK_FULL);

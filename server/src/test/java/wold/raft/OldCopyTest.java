@@ -8,6 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.CommitWitness;
 import wold.runtime.DiskTrust;
+import wold.runtime.LoopStorage.Pressure;
 
 /** Nodes 1 and 2 commit while node 3 is away, and node 2 then returns to a copy of its disk and witness. */
 class OldCopyTest {
@@ -62,6 +63,19 @@ class OldCopyTest {
         restoredNode.replaceDisk(restoredNode.disk);
         cluster.getNode(1).replaceDisk(new FakeStorage.Disk());
         cluster.getNode(1).start();
+        assertNoLeaderAfterRestart();
+    }
+
+    @Test
+    void peerStoresDeferredEpochsOnceItHasSpace() {
+        commitAndRollBack(() -> {
+            cluster.getNode(3).storage.pressure = Pressure.DISK_FULL;
+            cluster.getNode(3).storage.reservePercent = 0;
+            cluster.runFor(12_000);
+            cluster.getNode(3).storage.pressure = Pressure.NONE;
+            cluster.getNode(3).storage.reservePercent = 100;
+            cluster.runFor(500);
+        });
         assertNoLeaderAfterRestart();
     }
 

@@ -8,7 +8,7 @@ import wold.runtime.ByteWriter;
 
 /**
  * Orders the disks on which one member has held a replica. Each recovery claims a higher upper half, and
- * a replica whose log grows increments the lower half, so that copies of its disk become outdated.
+ * a replica with a leader increments the lower half, so that copies of its disk become outdated.
  *
  * @param claimed the highest epoch of the member. Only that disk counts in a quorum
  * @param recovered the highest epoch in which it was current. An earlier disk may lack acknowledged entries
@@ -24,6 +24,11 @@ public record DiskEpoch(long claimed, long recovered) {
 
     public boolean exceeds(DiskEpoch other) {
         return claimed > other.claimed || recovered > other.recovered;
+    }
+
+    /** Returns whether {@code epoch} belongs to the recovery that produced {@code recovered}. */
+    boolean isRenewedBy(DiskEpoch epoch) {
+        return epoch.claimed >>> Integer.SIZE == recovered >>> Integer.SIZE;
     }
 
     DiskEpoch mergeWith(DiskEpoch other) {

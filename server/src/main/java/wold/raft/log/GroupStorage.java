@@ -37,6 +37,7 @@ public final class GroupStorage {
     private final Int2ObjectHashMap<DiskEpoch> diskEpochsByNodeId = new Int2ObjectHashMap<>();
     private final List<OffHeapBlock> replayedParts = new ArrayList<>();
     private HardState hardState;
+    private boolean hasUnwrittenEpochs;
     private long lastBatch;
     /** A committed position that is durable once {@code witnessBatch} is synced, or index 0. */
     private long witnessIndex;
@@ -105,13 +106,44 @@ public final class GroupStorage {
 
     /** Ignores the components of {@code epoch} that are not above the recorded ones. */
     public void raiseDiskEpoch(int nodeId, DiskEpoch epoch) {
-        if (epoch.exceeds(getDiskEpoch(nodeId))) {
-            diskEpochsByNodeId.put(nodeId, epoch.mergeWith(getDiskEpoch(nodeId)));
+        mergeDiskEpoch(nodeId, epoch);
+        if (hasUnwrittenEpochs) {
             writeDiskEpochs();
         }
     }
 
+    /**
+     * Like {@link #raiseDiskEpoch}, but a renewal stays in memory while the reserve is exhausted, because its records would
+     * fill the log. No member waits for that record.
+     */
+    public void observeDiskEpoch(int nodeId, DiskEpoch epoch) {
+        DiskEpoch knownEpoch = getDiskEpoch(nodeId);
+        if (isReserveExhausted() && knownEpoch.isRenewedBy(epoch)) {
+            mergeDiskEpoch(nodeId, epoch);
+        } else if (epoch.exceeds(knownEpoch)) {
+            raiseDiskEpoch(nodeId, epoch);
+        }
+    }
+
+    public void writeDeferredEpochs() {
+        if (hasUnwrittenEpochs && !isReserveExhausted()) {
+            writeDiskEpochs();
+        }
+    }
+
+    private boolean isReserveExhausted() {
+        return storage.getReservePercent() < LoopStorage.MIN_RESERVE_PERCENT;
+    }
+
+    private void mergeDiskEpoch(int nodeId, DiskEpoch epoch) {
+        if (epoch.exceeds(getDiskEpoch(nodeId))) {
+            diskEpochsByNodeId.put(nodeId, epoch.mergeWith(getDiskEpoch(nodeId)));
+            hasUnwrittenEpochs = true;
+        }
+    }
+
     public void writeDiskEpochs() {
+        hasUnwrittenEpochs = false;
         DiskEpoch.writeEpochs(storage.beginRecord(shard).writeByte(DISK_EPOCHS_RECORD), copyDiskEpochs());
         endRecord();
     }

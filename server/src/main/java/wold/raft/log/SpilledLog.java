@@ -12,12 +12,15 @@ import wold.runtime.ByteWriter;
  * can be away for longer than the memory lasts and still need no snapshot (journal/catch-up.md).
  */
 public final class SpilledLog {
-    private record Span(long previousIndex, long endIndex, SpillRing.Extent extent) {}
+    /** {@code startOffset} is the value of {@link #spilledBytes} before the span was written. */
+    private record Span(long previousIndex, long endIndex, long startOffset, SpillRing.Extent extent) {}
 
     private final SpillRing ring;
     private final RaftLog log;
     /** Contiguous, and the last one ends at the log's base. */
     private final TreeMap<Long, Span> spansByPreviousIndex = new TreeMap<>();
+
+    private long spilledBytes;
 
     public SpilledLog(SpillRing ring, RaftLog log) {
         this.ring = ring;
@@ -29,6 +32,20 @@ public final class SpilledLog {
         return spansByPreviousIndex.isEmpty()
                 ? log.getBaseIndex()
                 : Math.max(spansByPreviousIndex.firstKey(), log.getFirstIndexWithTerm());
+    }
+
+    /**
+     * Returns the size of the retained entries after {@code previousIndex}, rounded up to whole spans. {@code endIndex} is
+     * at least the log's base.
+     */
+    public long estimateByteCount(long previousIndex, long endIndex) {
+        long byteCount = log.getByteCount(Math.max(previousIndex, log.getBaseIndex()), endIndex);
+        if (previousIndex >= log.getBaseIndex()) {
+            return byteCount;
+        }
+        var firstEntry = spansByPreviousIndex.floorEntry(Math.max(previousIndex, getBaseIndex()));
+        return byteCount
+                + (firstEntry == null ? 0 : spilledBytes - firstEntry.getValue().startOffset());
     }
 
     /** Drops the entries through {@code index}, which must be applied, and those that the ring has overwritten. */
@@ -62,7 +79,8 @@ public final class SpilledLog {
             if (extent == null) {
                 return false;
             }
-            spansByPreviousIndex.put(previousIndex, new Span(previousIndex, endIndex, extent));
+            spansByPreviousIndex.put(previousIndex, new Span(previousIndex, endIndex, spilledBytes, extent));
+            spilledBytes += extent.length();
             log.compactThrough(endIndex);
         }
         return true;

@@ -14,6 +14,11 @@ import wold.runtime.LoopStorage;
 
 /** Accepts the leader's entries and snapshots, acknowledges them once they are durable, and infers commits. */
 public final class Follower {
+    /** The share of the reserve that even a small backlog leaves free. */
+    private static final int BACKLOG_RESERVE_PERCENT = 2;
+    /** A backlog is written to the log and to a checkpoint, and may take half of the usable space. */
+    private static final int BACKLOG_SPACE_FACTOR = 4;
+
     private record DroppedAppend(int epoch, long previousTerm, long previousIndex) {}
 
     private final RaftLoop loop;
@@ -89,6 +94,7 @@ public final class Follower {
         round = Math.max(round, body.readVarlong());
         long commitIndex = body.readVarlong();
         long leaderRetainedIndex = body.readVarlong();
+        long backlogBytes = body.readVarlong();
         long leaderBatch = body.readVarlong();
         if (leaderBatch != 0) {
             leaderNonce = body.readLong();
@@ -109,9 +115,7 @@ public final class Follower {
             group.requestTicks();
             return;
         }
-        if (previousIndex < commitIndex
-                && body.getRemaining() > loop.settings.maxAppendBytes() / 2
-                && loop.storage.getReservePercent() < LoopStorage.MIN_RESERVE_PERCENT) {
+        if (backlogBytes > loop.settings.maxAppendBytes() / 2 && !hasSpaceForBacklog(backlogBytes)) {
             // A catch-up can be of any length, and a disk without any space cannot even compact.
             return;
         }
@@ -160,6 +164,12 @@ public final class Follower {
         } else if (droppedAppend != null) {
             group.requestTicks();
         }
+    }
+
+    private boolean hasSpaceForBacklog(long backlogBytes) {
+        int reservePercent = loop.storage.getReservePercent();
+        long usableBytes = loop.storage.getReserveBytes() * (reservePercent - BACKLOG_RESERVE_PERCENT) / 100;
+        return reservePercent >= LoopStorage.MIN_RESERVE_PERCENT || backlogBytes <= usableBytes / BACKLOG_SPACE_FACTOR;
     }
 
     private boolean hasMemoryForEntries() {

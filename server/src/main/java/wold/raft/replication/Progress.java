@@ -438,6 +438,9 @@ public final class Progress {
 
     private void sendAppend(RaftLog source, long previousIndex, long endIndex) {
         long unsyncedBatch = leader.getUnsyncedBatch();
+        long backlogBytes = previousIndex < Math.min(endIndex, group.getCommitIndex())
+                ? group.spilledLog.estimateByteCount(previousIndex, group.getCommitIndex())
+                : 0;
         ByteWriter writer = loop.outbox
                 .beginMessage(nodeId, group.shard, RaftMessage.APPEND)
                 .writeVarint(group.getTerm())
@@ -446,6 +449,7 @@ public final class Progress {
                 .writeVarint(leader.getSentRound())
                 .writeVarint(group.getCommitIndex())
                 .writeVarint(leader.getRetainedIndex())
+                .writeVarint(backlogBytes)
                 .writeVarint(unsyncedBatch);
         if (unsyncedBatch != 0) {
             writer.writeLong(loop.nonce);
