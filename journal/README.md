@@ -104,6 +104,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [leads-storage-and-scale](leads-storage-and-scale.md): Verdicts on a review's leads about threads and very many shards.
 - [safety-review](safety-review.md): Defects found in the safety fixes of 0.2.0, and how their tests fail on 0.1.0.
 - [cost-of-correctness](cost-of-correctness.md): Latency and CPU time before and after the fixes of 0.3.0.
+- [promise-review](promise-review.md): The documents against the brief.
 
 ## Bugs
 
@@ -153,6 +154,9 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L41](bug-l41-snapshot-epoch-after-recovery.md): A snapshot epoch was reused after `cluster recover`.
 - [L42](bug-l42-forked-invocation-ids.md): Forked workers of the C++ SDK lose confirmed plain writes.
 - [L43](bug-l43-in-progress-after-outcome.md): A finished token was reported as in progress.
+- [L40](bug-l40-truncated-headers.md): The Java client reported an existing item as absent.
+- [L44](bug-l44-cancel-during-restore.md): `transaction cancel` wrote into a table that was being restored.
+- [L45](bug-l45-table-id-reuse.md): After a recovery, a request for a lost table deleted another table's item.
 
 ### Security
 
@@ -171,6 +175,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [X11](bug-x11-haproxy-host-name.md): The HAProxy example checks no host name.
 - [X12](bug-x12-device-error-selects-old-map.md): A device error at a start selected an older cluster map.
 - [X13](bug-x13-revoked-key-resets-shards.md): A revoked key could reset shards (partly fixed).
+- [X15](bug-x15-removed-node-joins.md): A node that was removed before it joined could join later.
+- [X16](bug-x16-key-revoked-before-upgrade.md): A key that 0.2.0 had revoked worked after the upgrade.
 
 ### Hangs, refusals and delays
 
@@ -226,6 +232,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H51](bug-h51-replies-take-no-detour.md): Replies took no detour.
 - [H52](bug-h52-cut-off-follower.md): One failed link between two leaders stopped most transactions.
 - [H53](bug-h53-scan-with-many-shards.md): A Scan of a small table times out with 65,534 shards (partly fixed).
+- [H49](bug-h49-broadcast-burst.md): A burst of table changes exhausted the heap.
 
 ### Tests
 

@@ -29,6 +29,10 @@ lags as much as the node's. A restore's wait stays at 11 minutes; covering delay
 
 `SuspensionTest.refusesHttpRequestThatWasSentBeforeTheResume` now suspends for 22 minutes instead of 12, after which the record would answer the request.
 
+The model tester of this fix found two more cases. A connection that health checks had kept open counted its whole age as delay, so a reuse was
+replayed; that is fixed (`ArrivalStampTest.countsNoDelayBeforeAnUnsignedRequest`). A `CancelTransaction` after the expiry replaces the commit's record, so a
+delayed resend is cancelled (`replaysACommitToADelayedResendAfterALateCancellation`, expected to fail). A fix needs both records for one token, and was not tried.
+
 **Scripts.** `clients/delayed_resend_applies_twice` and `core/delayed_resend_applies_twice` pass.
 
 **Cost.** A token takes 64 bytes for 1,270 s, instead of 56 bytes for 615 s in 0.2.0: 2.4 times the memory. Returned items occupy their disk budget twice as

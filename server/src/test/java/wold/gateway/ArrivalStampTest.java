@@ -148,6 +148,19 @@ class ArrivalStampTest {
     }
 
     @Test
+    void countsNoDelayBeforeAnUnsignedRequest() throws IOException {
+        Socket socket = openSocket();
+        for (int tickCount : new int[] {0, 200}) {
+            runTicks(tickCount, 250);
+            socket.getOutputStream().write("GET /absent HTTP/1.1\r\nhost: wold\r\n\r\n".getBytes(UTF_8));
+            assertThat(readResponse(socket)).startsWith("HTTP/1.1 404");
+        }
+        sendWrite(socket);
+        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        assertThat(fixture.database.boundResendContext.delayMillis()).isZero();
+    }
+
+    @Test
     void closesIdleConnectionAfterLongPause() throws IOException {
         Socket socket = assertServesNewConnection();
         runTicks(1, 5_000);

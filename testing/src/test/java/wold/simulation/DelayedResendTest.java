@@ -65,6 +65,19 @@ class DelayedResendTest {
         assertWriteCounts(1);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "L34: a revocation replaces the expired record of a commit",
+            withExceptions = IllegalStateException.class)
+    void replaysACommitToADelayedResendAfterALateCancellation() {
+        sendFirstWrites(0);
+        scenario.scheduler.runFor(650 * SECOND);
+        api.resendContext = new ResendContext(START_SECONDS + 650, 0, List.of());
+        api.sendSuccessfulRequest("CancelTransaction", "{'ClientRequestToken':'token'}");
+        sendWrites(660, 599, 0);
+        assertWriteCounts(1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {-300, 300})
     void appliesATokenAgainThatIsReusedAfterItsWindow(int skewSeconds) {

@@ -12,6 +12,13 @@ final class DelayEstimator {
         previousArrivalMillis = acceptMillis;
     }
 
+    /** Such a request has no date, so it only replaces the handshake. */
+    void recordUnsignedRequest(long arrivalMillis) {
+        if (previousSignedSeconds == Long.MAX_VALUE) {
+            previousArrivalMillis = arrivalMillis;
+        }
+    }
+
     long estimateDelayMillis(long signedSeconds, long arrivalMillis) {
         // A proxy's connection carries the dates of several clients, so they can decrease.
         long elapsedSeconds = signedSeconds > previousSignedSeconds ? signedSeconds - previousSignedSeconds : 0;
