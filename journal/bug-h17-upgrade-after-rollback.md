@@ -7,12 +7,11 @@
 **Cause.** The first upgrade's witness and marker are outside the data directory, and proved that the copy had lost entries.
 
 **Fix.** Both now show the data format that wrote them: format 3 inverts the witness's checksums and negates the marker's identity. Earlier
-releases take them for damaged or foreign, and start as after a reboot. This release reads both forms, and discards its own before it converts a
-directory of an earlier format. Both scripts pass.
+releases take them for damaged or foreign, and start as after a reboot. This release reads both forms, and discards a witnessed position once
+the earlier release has elected a leader on the copy. Both scripts pass.
 
-**Limit.** The witness no longer exposes a directory from before the upgrade that is restored by mistake. The peers' disk epochs still do ([L2](bug-l2-old-copy.md)).
+**Failed attempt.** Discarding the witness and marker for every directory of an earlier format lost commits ([L46](bug-l46-copy-from-before-upgrade.md)).
 
-**Tests.** `UpgradeTest.upgradesAgainAfterARollbackOfTheDataDirectories`, `DiskFaultTest.markerOfAnUpgradeContradictsNoDirectoryOfTheEarlierFormat` and
-`WitnessFileTest.keepsOnlyRecordsThatNoLaterDataFormatHasWritten` fail without the fix.
+**Tests.** `UpgradeRollbackTest.upgradeServesAfterTheEarlierReleaseHasServedTheCopies`, and those of L46.
 
 **Cost.** The first start after a rollback needs every site.

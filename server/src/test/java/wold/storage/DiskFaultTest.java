@@ -126,7 +126,7 @@ class DiskFaultTest {
     }
 
     @Test
-    void markerOfAnUpgradeContradictsNoDirectoryOfTheEarlierFormat() throws IOException {
+    void markerOfAnUpgradeContradictsAnOldCopyOnlyForThisRelease() throws IOException {
         runNode(node -> node.commitRecords("first"));
         Path ownerFile = root.resolve("data/state/owner");
         byte[] owner = Files.readAllBytes(ownerFile);
@@ -142,7 +142,7 @@ class DiskFaultTest {
                     .as("the identity that an earlier release reads")
                     .isNotEqualTo(diskIdentity);
         }
-        runNode(node -> assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.BY_IDENTITY));
+        runNode(node -> assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.ROLLED_BACK));
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +68,7 @@ class UpgradeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void upgradesAgainAfterARollbackOfTheDataDirectories(int dataFormat) throws Exception {
+    void upgradesUnchangedCopiesAgainOnlyWithoutTheLaterWitnesses(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
             extractArchive(dataFormat);
@@ -75,22 +76,34 @@ class UpgradeTest {
                 // A witness is written twice a second.
                 Thread.sleep(2_000);
             }
-            new ProcessBuilder("rm", "-r", "a0/data", "b0/data", "c0/data")
-                    .directory(directory.toFile())
-                    .start()
-                    .waitFor();
+            runShell("mkdir witnesses && cp --parents ?0/*.witness witnesses && rm -r ?0/data");
             extractArchive(dataFormat);
-            try (LocalCluster cluster = LocalCluster.open(directory);
-                    AdminClient client = new AdminClient(cluster.getClusterFile())) {
-                cluster.getClusterFile().nodes().forEach(node -> cluster.launchNode(node.name(), false));
-                for (int count = 0;
-                        count < 80 && !ClusterStatus.fetchStatus(client).isSettled();
-                        count++) {
-                    Thread.sleep(200);
-                }
-                assertThat(ClusterStatus.fetchStatus(client).isSettled()).isTrue();
-            }
+            runShell("cp -r witnesses/?0 .");
+            startAndAssertStatus(status ->
+                    !status.isServing() && status.formatText().contains("cannot prove that every commit survives"));
+
+            runShell("rm -r ?0/data ?0/*.witness");
+            extractArchive(dataFormat);
+            startAndAssertStatus(ClusterStatus::isSettled);
         }
+    }
+
+    private void startAndAssertStatus(Predicate<ClusterStatus> isExpected) throws Exception {
+        try (LocalCluster cluster = LocalCluster.open(directory);
+                AdminClient client = new AdminClient(cluster.getClusterFile())) {
+            cluster.getClusterFile().nodes().forEach(node -> cluster.launchNode(node.name(), false));
+            for (int count = 0; count < 80 && !isExpected.test(ClusterStatus.fetchStatus(client)); count++) {
+                Thread.sleep(200);
+            }
+            assertThat(ClusterStatus.fetchStatus(client)).matches(isExpected);
+        }
+    }
+
+    private void runShell(String command) throws IOException, InterruptedException {
+        Process shell = new ProcessBuilder("sh", "-c", command)
+                .directory(directory.toFile())
+                .start();
+        assertThat(shell.waitFor()).isZero();
     }
 
     private void checkUpgradedCluster() throws Exception {

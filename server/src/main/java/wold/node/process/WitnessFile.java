@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.node.StartupException;
 import wold.runtime.CommitWitness;
+import wold.runtime.Versions;
 import wold.storage.file.Directories;
 
 /** Stores a node's {@link CommitWitness}, on a thread of its own so that no loop waits for that file system. */
@@ -30,17 +31,15 @@ final class WitnessFile {
 
     private boolean hasUnsyncedWrite;
 
-    /** Discards a file that a later format than the data directory's {@code dataFormat} wrote before a rollback. */
+    /** {@code dataFormat} is that of the data directory before its conversion. */
     WitnessFile(Path path, int groupCount, int dataFormat) throws IOException {
         this.path = path;
         Directories.createDirectories(path.toAbsolutePath().resolveSibling(""));
-        try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
-            if (CommitWitness.findDataFormat(Files.readAllBytes(path)) > dataFormat) {
-                LOG.warn("discarding the witness file {} after a rollback to dataFormat={}", path, dataFormat);
-                channel.truncate(0).force(true);
-            }
-        }
+        FileChannel.open(path, CREATE, WRITE).close();
         witness = CommitWitness.decodeRecords(groupCount, Files.readAllBytes(path));
+        if (dataFormat < Versions.DATA_FORMAT) {
+            witness.beginUpgrade();
+        }
     }
 
     /** Reads or creates the file, and keeps it up to date until the process ends. */

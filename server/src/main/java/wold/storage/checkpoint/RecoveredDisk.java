@@ -48,7 +48,8 @@ public record RecoveredDisk(
                     Format1Converter.convertStore(context);
                 }
                 if (owner.dataFormat() < Versions.DATA_FORMAT) {
-                    discardEarlierUpgrade(context);
+                    // An earlier release does not update this file, which can remain from a rolled-back upgrade.
+                    disk.deleteFile(SyncedSequenceFile.NAME);
                     // From here on, an earlier release refuses the directory.
                     OwnerFile.write(disk, clusterId, loop.nodeId(), owner.lineage());
                 }
@@ -70,14 +71,6 @@ public record RecoveredDisk(
         context.faults().reachFaultPoint("storage.diskFormatted");
         OwnerFile.write(disk, clusterId, loop.nodeId(), newLineage);
         return recover(context, newLineage, loop.random(), true);
-    }
-
-    /** Positions that an earlier upgrade has recorded belong to a history that the operator has rolled back. */
-    private static void discardEarlierUpgrade(StorageContext context) {
-        context.environment().disk().deleteFile(SyncedSequenceFile.NAME);
-        if (context.environment().marker().getDiskIdentity() < 0) {
-            context.environment().marker().write(0, 0);
-        }
     }
 
     /** A device error may be transient, and the disk may hold the last copy of a commit. */

@@ -31,22 +31,31 @@ class WitnessFileTest {
     }
 
     @Test
-    void keepsOnlyRecordsThatNoLaterDataFormatHasWritten(@TempDir Path directory) throws IOException {
+    void keepsRecordsUntilALogOfTheEarlierFormatHasALaterTerm(@TempDir Path directory) throws IOException {
         ByteBuffer format2Record = ByteBuffer.allocate(32).putLong(1).putLong(7);
         var checksum = new CRC32C();
         checksum.update(format2Record.array(), 0, 28);
         format2Record.putInt(28, (int) checksum.getValue());
         Path path = Files.write(directory.resolve("node.witness"), format2Record.array());
 
-        new WitnessFile(path, 1, 2).writeChanges(true);
-        new WitnessFile(path, 1, 3).writeChanges(true);
+        loadLog(path, 2, 1);
+        loadLog(path, 3, 2);
         assertThat(readIndex(path)).isEqualTo(7);
         assertThat(Files.readAllBytes(path))
                 .as("a record that format 2 accepts")
                 .isNotEqualTo(format2Record.array());
 
-        assertThat(new WitnessFile(path, 1, 2).witness.getPosition(0).index()).isZero();
+        loadLog(path, 2, 1);
+        assertThat(readIndex(path)).isEqualTo(7);
+
+        loadLog(path, 2, 2);
         assertThat(readIndex(path)).isZero();
+    }
+
+    private static void loadLog(Path path, int dataFormat, long lastTerm) throws IOException {
+        var file = new WitnessFile(path, 1, dataFormat);
+        file.witness.recordLoadedLog(0, lastTerm);
+        file.writeChanges(true);
     }
 
     private static long readIndex(Path path) throws IOException {

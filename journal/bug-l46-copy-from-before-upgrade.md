@@ -1,0 +1,22 @@
+# L46: a copy from before the upgrade overrode an intact witness and marker
+
+**Found by** a model tester of disk faults (`c2-disks/old_format_copy_loses_commits`).
+
+**Symptom.** Two sites upgraded and committed while the third stayed down. One lost its disk, and the other returned to its copy from before the upgrade.
+Every shard served, without the 50 confirmed items.
+
+**Cause.** The first fix of [H17](bug-h17-upgrade-after-rollback.md) took every directory of an earlier format for a rollback of the cluster, and discarded the witness and the marker.
+
+**Fix.** The marker is always kept, since an earlier release overwrites it in a real rollback. The witness stores each shard's last term at the conversion. It discards
+a position only if a log of the earlier format has a later term, which a quorum on the earlier release must have elected. The script passes, as do
+`operator/upgrade_after_rollback` with 0.1.0 and 0.2.0 and `t2-operator/rollback_serves_no_shard`.
+
+**Rejected.** Accepting the copy if all replicas agree: two copies restored by mistake also agree with a site that was never upgraded.
+
+**Limit.** Starting an earlier release on a copy overwrites that node's marker, and 0.2.0 also its witness, even if no other site is rolled back. This follows from the code and was not run.
+
+**Tests.** `UpgradeRollbackTest.copyFromBeforeTheUpgradeAndAnEmptyDiskElectNoLeader`, `WitnessFileTest.keepsRecordsUntilALogOfTheEarlierFormatHasALaterTerm` and
+`DiskFaultTest.markerOfAnUpgradeContradictsAnOldCopyOnlyForThisRelease` fail if the discard is unconditional.
+`UpgradeTest.upgradesUnchangedCopiesAgainOnlyWithoutTheLaterWitnesses` runs real processes on both earlier formats.
+
+**Cost.** To upgrade restored copies that the earlier release has not served, the operator must delete the witnesses and markers.
