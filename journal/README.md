@@ -157,6 +157,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L40](bug-l40-truncated-headers.md): The Java client reported an existing item as absent.
 - [L44](bug-l44-cancel-during-restore.md): `transaction cancel` wrote into a table that was being restored.
 - [L45](bug-l45-table-id-reuse.md): After a recovery, a request for a lost table deleted another table's item.
+- [L46](bug-l46-copy-from-before-upgrade.md): A copy from before the upgrade overrode an intact witness and marker.
 
 ### Security
 
