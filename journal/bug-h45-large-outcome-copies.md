@@ -1,6 +1,6 @@
 # H45: copies of one large outcome exhausted the heap
 
-**Found by** a model tester for clients (`t2-clients/cancel_burst_oom`, `t2-clients/fresh_outcome_reads_oom`, `t2-clients/cancel_exceeds_outcome_budget`).
+**Found by** a model tester for clients (`clients/cancel_burst_oom`, `clients/fresh_outcome_reads_oom`, `clients/cancel_exceeds_outcome_budget`).
 
 **Symptom.** 100 small requests for a token whose cancellation has 3.9 MB of items ended one or two nodes with `OutOfMemoryError`.
 Overlapping cancellations also exceeded the disk budget for large outcomes.

@@ -1,6 +1,6 @@
 # H50: idle gateways never became ready after `cluster found`
 
-**Found by** a model tester of the core (`t2-core/gateways_never_ready`).
+**Found by** a model tester of the core (`core/gateways_never_ready`).
 
 **Symptom.** With a gateway in each site and a founding over 5 s after the start, every gateway stayed at "synchronizing with cluster time".
 

@@ -1,6 +1,6 @@
 # H51: replies took no detour
 
-**Found by** a model tester of the core (`t2-core/replies_take_no_detour`).
+**Found by** a model tester of the core (`core/replies_take_no_detour`).
 
 **Symptom.** With four nodes per site and one failed link inside a follower site, a fifth of one node's requests failed for as long as the link did.
 

@@ -1,6 +1,6 @@
 # H52: one failed link between two leaders stopped most transactions
 
-**Found by** a model tester of the core (`t2-core/detour_leaves_shards_leaderless`).
+**Found by** a model tester of the core (`core/detour_leaves_shards_leaderless`).
 
 **Symptom.** With two leader sites or five replicas, and one link down, about 90% of the transactions got "in progress".
 

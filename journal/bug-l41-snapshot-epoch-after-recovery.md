@@ -1,7 +1,7 @@
 # L41: a snapshot epoch was reused after `cluster recover`
 
 **Found by** the model tester of the operator's tools, as a lead (`operator/snapshot_epoch_after_recovery`). A second one confirmed it on
-real processes (`t2-operator/backup_reads_obsolete_disk`).
+real processes (`operator/backup_reads_obsolete_disk`).
 
 **Symptom.** A successful backup had stale rows from an obsolete disk, on which a lost snapshot of the same epoch was open.
 A backup that outlives a recovery renews its lease, which creates its lost snapshot again with the same epoch and a later cut. Its

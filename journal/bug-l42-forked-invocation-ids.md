@@ -1,6 +1,6 @@
 # L42: forked workers of the C++ SDK lose confirmed plain writes
 
-**Found by** a model tester for clients (`t2-clients/forked_workers_lose_writes`). **Open.** The script was not rerun, as nothing changed.
+**Found by** a model tester for clients (`clients/forked_workers_lose_writes`). **Open.** The script was not rerun, as nothing changed.
 
 **Symptom.** Four workers got 200 confirmations of an increment, and the counter was 50.
 

@@ -68,3 +68,5 @@ it failed at seeds 39 and 5 on two commits, so `MutationTest` runs it too.
   every token. With 164417c, a failed connection no longer fails the requests that wait for others, and those keep their timeouts. Both lighten the load after
   a fault, so figures from before and after them are not comparable.
 - The README's failover times now cover all 65 failover runs of 0.2.0. Two of the eleven that it had left out took over 1 s.
+
+A second reader found the two tests that replaced T4's strict form justified, but less strict. That form therefore stays, as an expected failure.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.placement.map.ClusterMap;
 import wold.raft.RaftHost;
 import wold.simulation.RecordingClient.Write;
@@ -126,6 +127,19 @@ class SlowNodeTest {
 
     @Test
     void siteOrderStaysWhileLeadingMakesTheMachinesSlow() {
+        // One node may take its leaders back, the other may shed its own in two steps, and weights may change.
+        assertSiteOrderStaysUnderStarvation(5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "T4: a starved node sheds its leaders if the other starved nodes are far faster",
+            withExceptions = AssertionError.class)
+    void mapStaysWhileLeadingMakesTheMachinesSlow() {
+        assertSiteOrderStaysUnderStarvation(0);
+    }
+
+    private void assertSiteOrderStaysUnderStarvation(int maxMapChangesPerRound) {
         scheduler.runFor(10 * SECOND);
         for (int round = 0; round < 10; round++) {
             for (SimulatedMachine machine : cluster.machines) {
@@ -137,8 +151,7 @@ class SlowNodeTest {
                 scheduler.runFor(SECOND);
                 assertThat(getMap().topology().getLeaderSites()).containsExactly("a", "b", "c");
             }
-            // One node may take its leaders back, the other may shed its own in two steps, and weights may change.
-            assertThat(getMap().version() - mapVersion).isLessThanOrEqualTo(5);
+            assertThat(getMap().version() - mapVersion).isLessThanOrEqualTo(maxMapChangesPerRound);
         }
     }
 
