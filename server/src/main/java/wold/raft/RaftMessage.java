@@ -69,13 +69,18 @@ public sealed interface RaftMessage {
         }
     }
 
-    /** What vote requests and replies say about their sender. In a pre-vote, {@code term} is not yet incremented. */
+    /**
+     * What vote requests and replies say about their sender. In a pre-vote, {@code term} is not yet incremented.
+     *
+     * @param isLowPriority whether the sender is starved, and asks only voters that are starved too for a pre-vote
+     */
     record Ballot(
             boolean isPreVote,
             long term,
             long nonce,
             boolean isRecovering,
             boolean isIncomplete,
+            boolean isLowPriority,
             long lastTerm,
             long lastIndex,
             long diskEpoch) {
@@ -84,7 +89,8 @@ public sealed interface RaftMessage {
                     .writeVarint(term)
                     .writeLong(nonce)
                     .writeBoolean(isRecovering)
-                    .writeBoolean(isIncomplete);
+                    .writeBoolean(isIncomplete)
+                    .writeBoolean(isLowPriority);
             writer.writeVarint(lastTerm).writeVarint(lastIndex).writeVarint(diskEpoch);
         }
 
@@ -93,6 +99,7 @@ public sealed interface RaftMessage {
                     body.readBoolean(),
                     body.readVarlong(),
                     body.readLong(),
+                    body.readBoolean(),
                     body.readBoolean(),
                     body.readBoolean(),
                     body.readVarlong(),

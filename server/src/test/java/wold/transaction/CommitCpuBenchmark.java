@@ -205,7 +205,7 @@ final class CommitCpuBenchmark {
             loadControl.getQueue().finishIteration();
             if (nowMillis % 5 == 0) {
                 loadControl.recordTick(0, 0);
-                host.tick();
+                host.tick(0);
             }
             while (host.handleQueuedMessages() || frames[nodeId].getLength() > 0) {
                 deliverFrame(nodeId, takeFrame(nodeId));

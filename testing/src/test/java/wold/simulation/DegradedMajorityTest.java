@@ -68,13 +68,22 @@ class DegradedMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H11: a failover on starved machines takes over 10 s",
-            withExceptions = AssertionError.class)
     void commitsOnStarvedMachinesAfterALeaderIsIsolated() {
         starveAllMachines();
         new NetworkFaults(cluster).cutOff(List.of(cluster.listSite(SITE_A).getFirst()));
         assertCommitWithin(10 * SECOND);
+    }
+
+    @Test
+    void electsLeadersOnStarvedMachinesAfterALeaderIsIsolated() {
+        starveAllMachines();
+        SimulatedMachine isolatedMachine = cluster.listSite(SITE_A).getFirst();
+        new NetworkFaults(cluster).cutOff(List.of(isolatedMachine));
+        scenario.scheduler.runFor(8 * SECOND);
+        assertThat(List.of(COORDINATOR_SHARD, NEIGHBOR_SHARD))
+                .map(scenario.simulation.inspector::findLeader)
+                .doesNotContainNull()
+                .doesNotContain(isolatedMachine);
     }
 
     private void starveAllMachines() {

@@ -31,12 +31,15 @@ public final class Election {
 
     /** The candidate's vote, a voter's vote and the leader's first entry, plus slack. */
     private static final int SYNCS_PER_ELECTION = 4;
+    /** The stagger intervals by which a voter that is not starved precedes a starved one. */
+    private static final int LOW_PRIORITY_STAGGER_COUNT = 2;
 
     private final RaftLoop loop;
     private final RaftGroup group;
     private @Nullable Map<Integer, Ballot> preVotes;
     private @Nullable Map<Integer, Ballot> votes;
     private long campaignNanos;
+    private long lowPriorityUntilNanos;
     private long requestNanos;
 
     private int requestCount;
@@ -56,6 +59,7 @@ public final class Election {
         preVotes = null;
         votes = null;
         hasYielded = false;
+        lowPriorityUntilNanos = 0;
     }
 
     public void onLeaderFound() {
@@ -70,10 +74,12 @@ public final class Election {
         group.requestTicks();
     }
 
-    /** Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. */
+    /**
+     * Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. A starved replica
+     * then campaigns with low priority at first. A longer wait would only delay the election if all voters are starved.
+     */
     public void scheduleCampaign(int lostLeaderId) {
-        // Every loop is slow while it starts, so its lag does not cancel a first election.
-        int precedingCount = lostLeaderId != NO_NODE && loop.isStarved() ? 2 : 0;
+        int precedingCount = 0;
         for (int nodeId : group.getConfiguration().voters()) {
             if (nodeId != loop.nodeId
                     && nodeId != lostLeaderId
@@ -83,6 +89,9 @@ public final class Election {
             }
         }
         campaignNanos = loop.nowNanos + precedingCount * getStaggerNanos();
+        // Every loop is slow while it starts, so its lag does not cancel a first election.
+        boolean isStarved = lostLeaderId != NO_NODE && loop.isStarved();
+        lowPriorityUntilNanos = isStarved ? campaignNanos + LOW_PRIORITY_STAGGER_COUNT * getStaggerNanos() : 0;
         group.requestTicks();
     }
 
@@ -129,7 +138,7 @@ public final class Election {
             group.sendMessage(candidateId, new RaftMessage.TermNotice(group.getTerm()));
             return;
         }
-        if (request.isPreVote() && isVoteInProgress()) {
+        if (request.isPreVote() && (isVoteInProgress() || (request.isLowPriority() && !loop.isStarved()))) {
             return;
         }
         int order = group.log.compareEnd(request.lastTerm(), request.lastIndex());
@@ -207,7 +216,7 @@ public final class Election {
 
     private void yieldToCandidate(int candidateId, boolean isCandidateAhead) {
         // Yielding avoids a split vote. It happens once per term, because the candidate may be unable to win.
-        if (!hasYielded && (preVotes == null || isCandidateAhead || isPreferred(candidateId))) {
+        if (!hasYielded && (preVotes == null || isLowPriority() || isCandidateAhead || isPreferred(candidateId))) {
             hasYielded = true;
             preVotes = null;
             campaignNanos = Math.max(campaignNanos, loop.nowNanos + getStaggerNanos());
@@ -327,9 +336,14 @@ public final class Election {
                 nonce,
                 group.isRecovering(),
                 group.storage.getHardState().isIncomplete(),
+                isLowPriority(),
                 group.log.getLastTerm(),
                 group.log.getLastIndex(),
                 group.diskFence.getOwnEpoch());
+    }
+
+    private boolean isLowPriority() {
+        return loop.nowNanos < lowPriorityUntilNanos;
     }
 
     private boolean canVote() {
