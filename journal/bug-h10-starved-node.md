@@ -20,3 +20,14 @@ Its control starves a follower while all sites are up, and passes.
 
 **The starved leader was fixed later.** It shed in two steps, and the pacer allowed only 25 ms worth of transfers in each of its long ticks, so they took 4 s instead of 0.5 s.
 It now sheds all leaders at once, and an urgent handover keeps its credit. `holdsGoodputWithAStarvedLeader` passes on 80 of 80 seeds.
+
+**Failed attempts for the lost site,** with iterations of up to 400 ms and one run each. The starved node's 13 of 24 shards had no serving leader for over 3 s, and then all moved to the third site.
+
+| attempt | within 1 s, by second, from 5 to 12 s after the fault | refusals per second |
+| --- | --- | --- |
+| none | 13 to 65% | 1,101 to 2,389 |
+| A vote timeout of 2 s instead of 700 ms | 27 to 78% | 1,161 to 3,198 |
+| The same, and resends after 1 s instead of 400 ms | 28 to 75% | 1,106 to 3,021 |
+
+So abandoned attempts and resends explain only a part. The refusals continue at 8% of full load. They were not traced; the next thing to try is
+the window of `AdmissionQueue`, which closes at a latency of a third of a second.

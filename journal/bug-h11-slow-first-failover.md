@@ -1,6 +1,6 @@
 # H11: transactions take 10 to 21 s in a run's first fault
 
-**Found by** `./wold check` on new JVMs with saturated cores ([promise-check.md](promise-check.md#slow-probes-in-a-runs-first-fault)). **Open.** No fix was attempted.
+**Found by** `./wold check` on new JVMs with saturated cores ([promise-check.md](promise-check.md#slow-probes-in-a-runs-first-fault)). **Partly fixed.**
 
 **Reproduced** in the simulator. All six machines are starved gradually, one leader is cut off, and a client repeats one transaction on three shards.
 Each cell has the time to its commit in eight runs. Without starvation, one run took 0.08 and 0.58 s.
@@ -11,7 +11,29 @@ Each cell has the time to its commit in eight runs. Without starvation, one run 
 | 600 ms | 5.8 to 8.6 s | 20.1 to 25.9 s |
 | 800 ms | 8.0 to 11.5 s | 25.0 to 35.1 s |
 
-**Cause.** Starvation alone gives such times. Each step of the detection, the election and the commit waits for a loop iteration, and stalls also raise
-the suspicion timeout. The share of each was not measured, and neither were the iterations in the original runs, so those may have had a further cause.
+**Causes,** from a trace at 400 ms.
 
-**Test.** `DegradedMajorityTest.commitsOnStarvedMachinesAfterALeaderIsIsolated` is expected to fail. Its control has no fault, and passes.
+- A starved voter waited two stagger intervals before its pre-vote, so that a healthy one would win. With all voters starved, each waited for nobody.
+  The interval grows with the round trip, and a long iteration advances the election's clock by only 100 ms, so that wait took about 5 s.
+- The resend timeout of 400 ms and the vote timeout of 700 ms were below a round trip. Gateways gave up on the new leader, and asked a follower.
+
+**Fix.** A starved voter starts its pre-vote in its usual turn, but for those two intervals its ballots have low priority, and only starved voters answer them.
+The resend and vote timeouts grow with a loop's mean lag from 50 ms, by at most the existing factor of 2.5.
+
+| attempt, at 400 ms | runs | leaders elected | commit |
+| --- | --- | --- | --- |
+| none | 10 | 9.0 to 11.6 s | 11.7 to 19.9 s |
+| **Failed:** a cap on the suspicion timeout that ignores the observer's stalls | 10 | unchanged | unchanged |
+| Low-priority ballots | 20 | 4.5 to 6.1 s | 6.2 to 14.2 s; six over 10 s |
+| **Dropped:** also follow the redirect for an earlier transmission | 20 | the same | 6.2 to 15.1 s; five over 10 s |
+| **Kept:** low-priority ballots and longer timeouts | 20 | 4.4 to 6.7 s | 6.6 to 9.7 s |
+
+The runs differ in the time at which the starvation starts. No real cluster was measured.
+
+**Still open.** Each step still waits for an iteration. With up to 600 ms per iteration, eight runs took 10.1 to 18.9 s, and with 800 ms, 14.6 to 28.0 s.
+Without a fault they took 3.8 to 9.4 s and 5.2 to 10.6 s. A round trip then approaches the request timeout of 2 s.
+
+**Cost.** A ballot has one more byte. On a lagging loop, also just after a pause, a lost message is resent after up to 1 s, and a first attempt holds its marks for up to 1.75 s.
+
+**Tests.** `DegradedMajorityTest.commitsOnStarvedMachinesAfterALeaderIsIsolated` and `electsLeadersOnStarvedMachinesAfterALeaderIsIsolated`.
+`commitsOnSeverelyStarvedMachinesAfterALeaderIsIsolated` is expected to fail.

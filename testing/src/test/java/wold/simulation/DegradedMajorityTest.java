@@ -86,6 +86,17 @@ class DegradedMajorityTest {
                 .doesNotContain(isolatedMachine);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "H11: with iterations of up to 800 ms, a failover takes over 10 s",
+            withExceptions = AssertionError.class)
+    void commitsOnSeverelyStarvedMachinesAfterALeaderIsIsolated() {
+        starveAllMachines();
+        cluster.machines.forEach(machine -> machine.maxIterationNanos = 800 * MILLISECOND);
+        new NetworkFaults(cluster).cutOff(List.of(cluster.listSite(SITE_A).getFirst()));
+        assertCommitWithin(10 * SECOND);
+    }
+
     private void starveAllMachines() {
         for (long millis : new long[] {50, 100, 200, 400, 400}) {
             cluster.machines.forEach(machine -> machine.maxIterationNanos = millis * MILLISECOND);
