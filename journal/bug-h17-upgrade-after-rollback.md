@@ -1,6 +1,6 @@
 # H17: a rollback, or the upgrade after it, served no shard
 
-**Found by** model testers of the operator's tools (`operator/upgrade_after_rollback`, `t2-operator/rollback_serves_no_shard`).
+**Found by** model testers of the operator's tools (`operator/upgrade_after_rollback`, `operator/rollback_serves_no_shard`).
 
 **Symptom.** After a return to copies of the data directories, 0.2.0 or the next upgrade reported that most replicas have empty or old disks.
 

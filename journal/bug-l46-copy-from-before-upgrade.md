@@ -1,6 +1,6 @@
 # L46: a copy from before the upgrade overrode an intact witness and marker
 
-**Found by** a model tester of disk faults (`c2-disks/old_format_copy_loses_commits`).
+**Found by** a model tester of disk faults (`disks/old_format_copy_loses_commits`).
 
 **Symptom.** Two sites upgraded and committed while the third stayed down. One lost its disk, and the other returned to its copy from before the upgrade.
 Every shard served, without the 50 confirmed items.
@@ -9,7 +9,7 @@ Every shard served, without the 50 confirmed items.
 
 **Fix.** The marker is always kept, since an earlier release overwrites it in a real rollback. The witness stores each shard's last term at the conversion. It discards
 a position only if a log of the earlier format has a later term, which a quorum on the earlier release must have elected. The script passes, as do
-`operator/upgrade_after_rollback` with 0.1.0 and 0.2.0 and `t2-operator/rollback_serves_no_shard`.
+`operator/upgrade_after_rollback` with 0.1.0 and 0.2.0 and `operator/rollback_serves_no_shard`.
 
 **Rejected.** Accepting the copy if all replicas agree: two copies restored by mistake also agree with a site that was never upgraded.
 

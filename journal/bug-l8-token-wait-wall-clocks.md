@@ -54,3 +54,7 @@ if the table reflects none. Preferring the first valid record was rejected on pa
 - An export from AWS skips the wait once it is a day old. Waiting would delay every migration, which both releases start at once.
 - `DescribeTransaction` names no tables, so it reports a reverted commit (`RestoredTableResendTest.describesARevertedTransactionAsNotCommitted` is expected to fail).
   So does a resend through a node that still has the deleted table, or after a second restore from a backup of the restored table. None applies twice.
+
+**After a recovery.** The model tester of this fix showed that a reverted write was confirmed in any cluster that had been recovered
+(`restore_after_recovery_confirms_reverted_write`): the epochs and table ids of a later generation (L41) saturated the record's fields.
+Each field is now divided among 16 generations (`RecordOriginTest`). It saturates after 15 recoveries, or 65,535 backups between two.

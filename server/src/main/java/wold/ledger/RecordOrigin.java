@@ -14,6 +14,12 @@ public record RecordOrigin(long word) {
     /** The {@code signedSeconds} of a request that a node sends on its own behalf. */
     public static final long UNSIGNED = -1;
 
+    /** Each generation of a shard has this many snapshot epochs, or table ids, from its number times this value. */
+    public static final int IDS_PER_GENERATION = 1 << 22;
+
+    /** A field is divided equally among this many generations. */
+    private static final int GENERATION_COUNT = 16;
+
     private static final int DATE_BITS = 20;
     private static final int EPOCH_BITS = 20;
     private static final int MAX_EPOCH = (1 << EPOCH_BITS) - 1;
@@ -24,17 +30,20 @@ public record RecordOrigin(long word) {
     public static RecordOrigin createOrigin(long signedSeconds, int restoreNumber) {
         return new RecordOrigin(KNOWN_FLAG
                 | (signedSeconds == UNSIGNED ? UNSIGNED_FLAG : signedSeconds & ((1 << DATE_BITS) - 1))
-                | (long) Math.min(restoreNumber, MAX_RESTORE_NUMBER) << (DATE_BITS + EPOCH_BITS));
+                | (long) compressId(restoreNumber, MAX_RESTORE_NUMBER) << (DATE_BITS + EPOCH_BITS));
     }
 
     /** Returns the epoch through which all snapshots lack the record's write, or 0 if it has no write. */
     public int getEpoch() {
-        return (int) (word >>> DATE_BITS) & MAX_EPOCH;
+        int field = (int) (word >>> DATE_BITS) & MAX_EPOCH;
+        int offsetCount = (MAX_EPOCH + 1) / GENERATION_COUNT;
+        return field / offsetCount * IDS_PER_GENERATION + field % offsetCount;
     }
 
     public RecordOrigin withEpoch(int epoch) {
         return isKnown()
-                ? new RecordOrigin(word + ((long) (Math.min(epoch, MAX_EPOCH) - getEpoch()) << DATE_BITS))
+                ? new RecordOrigin(
+                        (word & ~((long) MAX_EPOCH << DATE_BITS)) | ((long) compressId(epoch, MAX_EPOCH) << DATE_BITS))
                 : this;
     }
 
@@ -56,6 +65,13 @@ public record RecordOrigin(long word) {
     public boolean isRevertedBy(RestorePoint restorePoint) {
         int restoreNumber = (int) (word >>> (DATE_BITS + EPOCH_BITS)) & MAX_RESTORE_NUMBER;
         return getEpoch() >= restorePoint.epoch()
-                && restoreNumber < Math.min(restorePoint.sequenceNumber(), MAX_RESTORE_NUMBER);
+                && restoreNumber < compressId(restorePoint.sequenceNumber(), MAX_RESTORE_NUMBER);
+    }
+
+    /** Maps ids to the range from 0 to {@code maxValue}, and never reverses their order. */
+    private static int compressId(int id, int maxValue) {
+        int offsetCount = (maxValue + 1) / GENERATION_COUNT;
+        return Math.min(
+                maxValue, id / IDS_PER_GENERATION * offsetCount + Math.min(id % IDS_PER_GENERATION, offsetCount - 1));
     }
 }

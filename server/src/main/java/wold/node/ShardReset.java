@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import wold.item.TableDefinition;
+import wold.ledger.RecordOrigin;
 import wold.placement.MapReset;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
@@ -21,7 +22,7 @@ import wold.transaction.protocol.SnapshotState;
 /** Authorizes {@link ResetOrder}s, and creates the entries with which each new generation starts. */
 public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
     /** Each generation has its own snapshot epochs and table ids, so that no request for a lost one reaches another. */
-    private static final int IDS_PER_GENERATION = Integer.MAX_VALUE / (ResetOrder.MAX_GENERATION + 1);
+    private static final int IDS_PER_GENERATION = RecordOrigin.IDS_PER_GENERATION;
 
     /** Throws {@link IllegalArgumentException} unless every node of {@code orders} exists after the reset. */
     void checkNodes(List<ResetOrder> orders, ClusterMap map) {
