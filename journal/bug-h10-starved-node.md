@@ -28,6 +28,9 @@ It now sheds all leaders at once, and an urgent handover keeps its credit. `hold
 | none | 13 to 65% | 1,101 to 2,389 |
 | A vote timeout of 2 s instead of 700 ms | 27 to 78% | 1,161 to 3,198 |
 | The same, and resends after 1 s instead of 400 ms | 28 to 75% | 1,106 to 3,021 |
+| None, after [the change for starved voters](bug-h11-slow-first-failover.md) | 10 to 45% | 1,194 to 2,454 |
+| Then a minimum window of 4,096 unfinished writes instead of 256 | 25 to 61% | 1,050 to 1,187 |
+| The same, a vote timeout of 1.75 s, and resends after 1 s | 23 to 79% | 974 to 1,245 |
 
-So abandoned attempts and resends explain only a part. The refusals continue at 8% of full load. They were not traced; the next thing to try is
-the window of `AdmissionQueue`, which closes at a latency of a third of a second.
+So the window of `AdmissionQueue`, which closes at a latency of a third of a second, and the timeouts each explain a part. The healthy leaders do not lag, so their timeouts
+do not grow. No attempt reached 75% in every second, and none was kept. The remaining refusals were not traced; the starved gateway is their likely source.
