@@ -234,6 +234,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H52](bug-h52-cut-off-follower.md): One failed link between two leaders stopped most transactions.
 - [H53](bug-h53-scan-with-many-shards.md): A Scan of a small table times out with 65,534 shards (partly fixed).
 - [H49](bug-h49-broadcast-burst.md): A burst of table changes exhausted the heap.
+- [H54](bug-h54-budget-stays-charged.md): A memory budget stays charged.
 
 ### Tests
 

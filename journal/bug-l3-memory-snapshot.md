@@ -39,3 +39,6 @@ nothing in between, so it reports the commit in both. Only a round trip after ev
 is promised in one round trip. `restoredFollowerDoesNotCommitAReplacedEntry` is expected to fail.
 
 **Cost.** A snapshot transfer for a diverged replica. One clock read per append, and after a pause of over 2 s a follower drops appends for one round trip.
+
+Seed 2,015,104 on commit 190f3ea fails with `SAME_OUTCOME`. At the instant of its restore, a machine reports a transaction from before its snapshot as
+committed, which the others had cancelled. The trace matches the open case of a crash directly after a snapshot.

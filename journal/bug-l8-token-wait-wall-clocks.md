@@ -58,3 +58,6 @@ if the table reflects none. Preferring the first valid record was rejected on pa
 **After a recovery.** The model tester of this fix showed that a reverted write was confirmed in any cluster that had been recovered
 (`restore_after_recovery_confirms_reverted_write`): the epochs and table ids of a later generation (L41) saturated the record's fields.
 Each field is now divided among 16 generations (`RecordOriginTest`). It saturates after 15 recoveries, or 65,535 backups between two.
+
+**Open, with no fix tried and no test.** The same tester applied a write twice by restoring a table under another name, and a backup of that copy under the
+first name (`renamed_restore_doubles_write`). A restore under a new name neither waits nor keeps the lineage.
