@@ -30,7 +30,8 @@ The cells count the late transactions in the 10 s after the restart, with one fi
 | 0.5 s | none | 0, 0, 0, 0 | 42 | 0 |
 | 50 ms | none | | 1 | 0 |
 
-The last two rows are the fixes to try next. Neither is in the product: there was no time for the other tests, and on real machines a faster handover
-[seemed to cause errors](node-return.md#a-handover-accelerated-itself), so they need `scripts/benchmark-failover` on an idle machine. The handover of 8 s under lag was not varied.
+A handover of 0.5 s (`TransferPacer`) without a drain (`LeaderTransfer`) passed this bug's test, the tests of `wold.raft`, those of overload and slow nodes, and 300 simulator seeds.
+It is not in the product: it came too late for the full test suite, and on real machines a faster handover
+[seemed to cause errors](node-return.md#a-handover-accelerated-itself), so it needs `scripts/benchmark-failover` on an idle machine. The handover of 8 s under lag was not varied.
 
 **Test.** `RecoveryUnderLoadTest.staysOnTimeWhileTheLeaderSiteReturns` is expected to fail. Its control leaves the site down, and passes.
