@@ -158,6 +158,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L44](bug-l44-cancel-during-restore.md): `transaction cancel` wrote into a table that was being restored.
 - [L45](bug-l45-table-id-reuse.md): After a recovery, a request for a lost table deleted another table's item.
 - [L46](bug-l46-copy-from-before-upgrade.md): A copy from before the upgrade overrode an intact witness and marker.
+- [L47](bug-l47-aborted-snapshot-epoch.md): A snapshot held part of a transaction.
+- [L48](bug-l48-recreated-staging-table.md): A restore publishes a recreated staging table.
 
 ### Security
 

@@ -229,6 +229,26 @@ class SnapshotTest {
         assertThat(readPartition(cutKey)).as("the lease has not ended").isInstanceOf(SnapshotResult.Page.class);
     }
 
+    /** A failover can undo the abort, and the next coordinator then sends the epoch to the other participants. */
+    @Test
+    void excludesATransactionAfterItsCoordinatorsLeaseHasEnded() {
+        cutOtherShards();
+        scenario.cluster.network.filters.clear();
+        scenario.cluster.network.addFilter((_, _, type, address) ->
+                type == SnapshotHost.FIRST_MESSAGE_TYPE && address == Scenario.COORDINATOR_SHARD
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : SimulatedNetwork.MessageFilter.PASS);
+        scenario.scheduler.runFor(15 * SECOND);
+        assertThat(callOnce((snapshots, answer) -> snapshots.createSnapshot(TOKEN, LEASE_MILLIS, answer)))
+                .as("a renewal that misses the coordinator")
+                .isEqualTo(Failure.UNAVAILABLE);
+        scenario.scheduler.runFor(18 * SECOND);
+
+        scenario.cluster.faultPoints.armFault((_, name, _) -> name.equals("snapshot.afterExclusionAppended"), _ -> {});
+        scenario.commitWrite(SITE_A, scenario.createTransaction(uncutKey));
+        scenario.waitUntil("the participant excludes the write", () -> !scenario.cluster.faultPoints.isArmed());
+    }
+
     @Test
     void createsOneOfTwoSimultaneousSnapshots() {
         List<SnapshotResult> results = new ArrayList<>();

@@ -9,7 +9,7 @@ import wold.runtime.ByteWriter;
  *
  * @param token chosen by the client, so that it can repeat its requests
  * @param epoch the same on every shard, and higher than that of every earlier snapshot; 0 before the first
- * @param phaseIndex the index of the entry that started {@code OPENING}, or from {@code CUT} on, of the cut
+ * @param phaseIndex the index of the entry that started {@code OPENING}, or from {@code CUT} on, of the cut, for which an earlier abort stands
  */
 public record SnapshotState(Digest token, int epoch, Phase phase, long phaseIndex, int leaseMillis) {
     public static final SnapshotState INITIAL = new SnapshotState(new Digest(0, 0), 0, Phase.RELEASED, 0, 0);

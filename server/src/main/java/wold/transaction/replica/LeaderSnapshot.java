@@ -42,8 +42,9 @@ public final class LeaderSnapshot {
         return state;
     }
 
+    /** An abort changes no earlier entry's epoch, because a failover can undo it. */
     public int getEpoch(long index) {
-        return (isCut() || state.phase() == Phase.RELEASED) && index > state.phaseIndex() ? state.epoch() : 0;
+        return state.phase().hasReached(Phase.CUT) && index > state.phaseIndex() ? state.epoch() : 0;
     }
 
     /** Returns the epoch through which all snapshots lack the next entry. */
@@ -166,7 +167,7 @@ public final class LeaderSnapshot {
     }
 
     private void appendPhase(Phase phase) {
-        appendState(state.withPhase(phase, state.phaseIndex()));
+        appendState(state.withPhase(phase, phase == Phase.ABORTED && !isCut() ? getNextIndex() : state.phaseIndex()));
     }
 
     private void appendState(SnapshotState newState) {
