@@ -61,7 +61,7 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 deleting,
                 conflictMode,
-                new TableHistory(0, 0, true, restorePoint));
+                new TableHistory(0, 0, 0, true, restorePoint));
     }
 
     public TableDefinition withHistory(TableHistory newHistory) {

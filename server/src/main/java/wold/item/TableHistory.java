@@ -4,24 +4,45 @@ package wold.item;
  * What orders a table's creation and its changes relative to requests and backups.
  *
  * @param activationMillis the cluster time just before the table got its name
+ * @param activationSignedSeconds the date of the request that gave it the name, by its client's clock, or 0
  * @param settingsVersion the number of changes of its settings
  * @param restored whether it was a staging table, which a restore loaded and then published
  */
-public record TableHistory(long activationMillis, int settingsVersion, boolean restored, RestorePoint restorePoint) {
-    public static final TableHistory EMPTY = new TableHistory(0, 0, false, RestorePoint.NONE);
+public record TableHistory(
+        long activationMillis,
+        long activationSignedSeconds,
+        int settingsVersion,
+        boolean restored,
+        RestorePoint restorePoint) {
+    public static final TableHistory EMPTY = new TableHistory(0, 0, 0, false, RestorePoint.NONE);
+
+    /** Twice the time for which a signature is valid if its client's clock is ahead by the permitted skew. */
+    public static final long MAX_REQUEST_DELAY_MILLIS = 1_200_000;
+
+    /** The resolution of a date, plus the time in which an undelayed request arrives. */
+    private static final long EQUAL_DATE_WINDOW_MILLIS = 1_500;
+
+    /** Returns whether a request may have been sent before the table got its name. An unsigned one has a negative {@code signedSeconds}. */
+    public boolean mayPrecedeActivation(long arrivalMillis, long signedSeconds) {
+        long ageMillis = arrivalMillis - activationMillis;
+        long minSignedSeconds = activationSignedSeconds + (ageMillis < EQUAL_DATE_WINDOW_MILLIS ? 0 : 1);
+        return ageMillis < 0
+                || (ageMillis < MAX_REQUEST_DELAY_MILLIS && signedSeconds >= 0 && signedSeconds < minSignedSeconds);
+    }
 
     public TableHistory withNextSettingsVersion() {
-        return new TableHistory(activationMillis, settingsVersion + 1, restored, restorePoint);
+        return new TableHistory(activationMillis, activationSignedSeconds, settingsVersion + 1, restored, restorePoint);
     }
 
     public TableHistory withActivationMillis(long clusterMillis) {
-        return new TableHistory(clusterMillis, settingsVersion, restored, restorePoint);
+        return new TableHistory(clusterMillis, activationSignedSeconds, settingsVersion, restored, restorePoint);
     }
 
     /** Records that the table gets its name at {@code clusterMillis}. */
-    public TableHistory withActivation(long clusterMillis, int nextTableId) {
+    public TableHistory withActivation(long clusterMillis, long signedSeconds, int nextTableId) {
         return new TableHistory(
                 clusterMillis,
+                Math.max(0, signedSeconds),
                 settingsVersion,
                 restored,
                 restorePoint.isPresent()

@@ -97,6 +97,11 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
+    public void recordCall(Consumer<MapStatus> callback) {
+        refresh(callback);
+    }
+
+    @Override
     public void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
         boolean exists = storedTables.containsKey(definition.name());
         if (!exists) {

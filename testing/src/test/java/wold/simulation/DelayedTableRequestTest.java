@@ -3,17 +3,23 @@ package wold.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.transaction.protocol.ResendContext;
 
-/** A request waits in a paused gateway while its table is deleted and created again. */
+/** A request waits in a paused gateway or in the network while its table is deleted and created again. */
 class DelayedTableRequestTest {
     private static final String TABLE = "{'TableName':'orders'}";
     private static final String DEFINITION = "{'TableName':'orders','BillingMode':'PAY_PER_REQUEST',"
             + "'KeySchema':[{'AttributeName':'k','KeyType':'HASH'}],"
             + "'AttributeDefinitions':[{'AttributeName':'k','AttributeType':'N'}]}";
+
+    private static final String EXPIRY =
+            "{'TableName':'orders','TimeToLiveSpecification':{'Enabled':%s,'AttributeName':'t'}}";
+    private static final long START_SECONDS = 1_800_000_000;
 
     private final Scenario scenario = new Scenario();
     private final SimulatedApi api = new SimulatedApi(scenario.cluster);
@@ -29,11 +35,76 @@ class DelayedTableRequestTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L17: a DeleteTable that the network delayed is identical to a new one from a lagging clock",
-            withExceptions = AssertionError.class)
     void keepsNewerTableAfterNetworkDelay() {
         assertNewerTableRemains(7, 0);
+    }
+
+    @Test
+    void acceptsTheDateOfTheCreationOnlyWithoutADelay() {
+        signRequests(0, null);
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        sendSuccessfulRequest("UpdateTimeToLive", EXPIRY.formatted(true));
+        scenario.scheduler.runFor(SECOND);
+        assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("was not started");
+        signRequests(1, null);
+        sendSuccessfulRequest("DeleteTable", TABLE);
+    }
+
+    @Test
+    void ignoresTheDateOfTheCreationOnceEarlierSignaturesHaveExpired() {
+        signRequests(86_400, null);
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        scenario.scheduler.runFor(1_210 * SECOND);
+        signRequests(1_210, null);
+        sendSuccessfulRequest("DeleteTable", TABLE);
+    }
+
+    /** The clock of the deleting client is ahead, so only the invocation id identifies its delayed attempt. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsNewerTableAfterAnotherAttemptOfTheDeletionWasAnswered(boolean hadTable) {
+        if (hadTable) {
+            sendSuccessfulRequest("CreateTable", DEFINITION);
+        }
+        signRequests(101, "delete");
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("DeleteTable", TABLE)))
+                .isEqualTo(hadTable ? "" : "ResourceNotFoundException");
+        signRequests(2, "create");
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        signRequests(100, "delete");
+        api.firstAttemptNonce = 1;
+        assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("had no effect");
+        sendSuccessfulRequest("Scan", TABLE);
+
+        // A forked process starts a new call with the same invocation id.
+        signRequests(102, "delete");
+        sendSuccessfulRequest("DeleteTable", TABLE);
+    }
+
+    @Test
+    void keepsExpiryDisabledAfterACopyOfTheRequestThatEnabledIt() {
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        signRequests(0, "enable");
+        sendSuccessfulRequest("UpdateTimeToLive", EXPIRY.formatted(true));
+        sendSuccessfulRequest("UpdateTimeToLive", EXPIRY.formatted(true));
+        signRequests(1, "disable");
+        sendSuccessfulRequest("UpdateTimeToLive", EXPIRY.formatted(false));
+        signRequests(0, "enable");
+        api.sendRequest("UpdateTimeToLive", EXPIRY.formatted(true));
+        assertThat(api.sendRequest("DescribeTimeToLive", TABLE).toString()).contains("DISABLED");
+    }
+
+    @Test
+    void keepsAKeyRevokedAfterACopyOfItsCreation() {
+        String key = "{'AccessKeyId':'WOLDFFFFFFFFFFFFFFFF'}";
+        signRequests(0, "create");
+        sendSuccessfulRequest("CreateAccessKey", key);
+        signRequests(1, "delete");
+        sendSuccessfulRequest("DeleteAccessKey", key);
+        signRequests(0, "create");
+        api.sendRequest("CreateAccessKey", key);
+        assertThat(api.sendRequest("ListAccessKeys", "{}").path("AccessKeys").size())
+                .isOne();
     }
 
     @ParameterizedTest
@@ -70,16 +141,24 @@ class DelayedTableRequestTest {
         sendSuccessfulRequest("CreateTable", DEFINITION);
         long resumeNanos = scenario.scheduler.getNanos() + delaySeconds * SECOND;
         sendSuccessfulRequest("DeleteTable", TABLE);
+        signRequests(1, null);
         sendSuccessfulRequest("CreateTable", DEFINITION);
         sendSuccessfulRequest("PutItem", "{'TableName':'orders','Item':{'k':{'N':'1'}}}");
         assertThat(scenario.scheduler.getNanos()).isLessThan(resumeNanos);
         scenario.scheduler.runFor(resumeNanos - scenario.scheduler.getNanos());
 
+        // The date shows only the delay in the network.
+        signRequests(pauseSeconds, null);
         var response = api.sendDelayedRequest("DeleteTable", TABLE, pauseSeconds * 1000);
 
         assertThat(api.sendRequest("Scan", TABLE).path("Items").size())
                 .as("item count after response=%s", response)
                 .isOne();
+    }
+
+    private void signRequests(long signedSeconds, String invocationId) {
+        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, 0, List.of());
+        api.invocationId = invocationId;
     }
 
     private void sendSuccessfulRequest(String operation, String body) {

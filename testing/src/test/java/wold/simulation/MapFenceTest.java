@@ -124,7 +124,10 @@ class MapFenceTest {
                                 KEY,
                                 _ -> answer.accept(new Requester(
                                         KEY,
-                                        loop.getTransactions().getClusterClock().getMillis()))));
+                                        loop.getTransactions().getClusterClock().getMillis(),
+                                        0,
+                                        Requester.NO_CALL_ID,
+                                        false))));
     }
 
     private Result readItems(List<byte[]> keys, LongSupplier mapVersion) {

@@ -25,6 +25,7 @@ final class SimulatedApi {
     final Map<String, TableDefinition> staleTables = new HashMap<>();
 
     String invocationId;
+    int firstAttemptNonce;
     ResendContext resendContext = ResendContext.UNSIGNED;
 
     private final SimulatedCluster cluster;
@@ -65,7 +66,13 @@ final class SimulatedApi {
                             .execute(
                                     "DynamoDB_20120810." + operation,
                                     key,
-                                    new Request(body, arrivalMillis, invocationId, resendContext, callback));
+                                    new Request(
+                                            body,
+                                            arrivalMillis,
+                                            invocationId,
+                                            firstAttemptNonce,
+                                            resendContext,
+                                            callback));
                 }));
         return JsonMapper.shared().readTree(response.body());
     }
@@ -91,17 +98,13 @@ final class SimulatedApi {
             byte[] getBody,
             long getArrivalMillis,
             String getInvocationId,
+            int getFirstAttemptNonce,
             ResendContext getResendContext,
             Consumer<Response> callback)
             implements ApiRequest {
         @Override
         public int getBodyLength() {
             return getBody.length;
-        }
-
-        @Override
-        public int getFirstAttemptNonce() {
-            return 0;
         }
 
         @Override

@@ -20,10 +20,13 @@ public final class Failures {
             "The security token included in the request is invalid: the access key id is unknown");
     public static final Response NOT_FENCED = ApiError.INTERNAL.toResponse(
             "The change is stored, but a shard has not confirmed it. Repeat the request until it succeeds");
+    public static final Response REPEATED_CALL = ApiError.INTERNAL.toResponse(
+            "Another request with this invocation id and body was executed, and its target has changed since. This request had no effect");
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
             "Requested resource not found: a table was deleted during the request");
     static final Response NEWER_TABLE = ApiError.UNAVAILABLE.toResponse(
-            NOT_STARTED + "it may have arrived before the table of this name was created");
+            NOT_STARTED
+                    + "by its arrival or its X-Amz-Date, it may have been sent before the table of this name was created. Sign it again, and check the clients' clocks");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
             "The outcome of this request is unknown: no answer arrived before its deadline. It may or may not apply");
 
@@ -96,6 +99,7 @@ public final class Failures {
             case LIMIT_EXCEEDED ->
                 ApiError.LIMIT_EXCEEDED.toResponse("The cluster's metadata has no room for " + subject);
             case UNAUTHORIZED -> UNKNOWN_KEY;
+            case REPEATED -> REPEATED_CALL;
             case UNAVAILABLE -> UNKNOWN;
             case OK -> throw Invariants.createViolation("status=%s is not a failure", status);
         };

@@ -130,10 +130,15 @@ final class TableRequests {
         call.refreshCatalog(() -> passCachedTable(call, name, onFound));
     }
 
-    /** A request can wait in a paused node while its client repeats it elsewhere, and then creates a table of that name. */
+    /** A request can wait in a paused node or in the network while its client repeats it elsewhere, and then creates a table of that name. */
     private static void readTableToChange(Call call, String name, Consumer<TableDefinition> onFound) {
-        readTable(call, name, table -> {
-            if (call.getArrivalMillis() < table.history().activationMillis()) {
+        call.refreshCatalog(() -> {
+            TableDefinition table = call.getContext().catalog().getTable(name);
+            if (table == null) {
+                call.getCatalog()
+                        .recordCall(status ->
+                                respondWithFailure(call, status == MapStatus.OK ? MapStatus.NOT_FOUND : status, name));
+            } else if (table.history().mayPrecedeActivation(call.getArrivalMillis(), call.getSignedSeconds())) {
                 call.sendResponse(Failures.NEWER_TABLE);
             } else {
                 onFound.accept(table);

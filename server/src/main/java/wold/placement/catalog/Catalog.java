@@ -44,6 +44,9 @@ public interface Catalog {
     /** Brings the cache up to date with a strong read that starts after this call. Concurrent calls share reads. */
     void refresh(Consumer<MapStatus> callback);
 
+    /** Ensures that no attempt of the requester's call changes anything from now on. Every change does that too. */
+    void recordCall(Consumer<MapStatus> callback);
+
     /** Creates the table under a new id, ignoring {@code definition.id()}. */
     void createTable(TableDefinition definition, Consumer<MapStatus> callback);
 

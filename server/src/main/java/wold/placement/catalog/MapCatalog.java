@@ -124,6 +124,11 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
+    public void recordCall(Consumer<MapStatus> callback) {
+        metadata.updateMap(requester, Outcome::accept, callback);
+    }
+
+    @Override
     public void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
         activateTables(
                 map -> map.tables().containsKey(definition.name())
@@ -194,7 +199,11 @@ public final class MapCatalog implements Catalog {
     }
 
     private TableDefinition stampActivation(TableDefinition table, ClusterMap map) {
-        return table.withHistory(table.history().withActivation(database.getClusterMillis(), map.nextTableId()));
+        return table.withHistory(table.history()
+                .withActivation(
+                        database.getClusterMillis(),
+                        requester == null ? 0 : requester.signedSeconds(),
+                        map.nextTableId()));
     }
 
     /** A cluster that was founded again with the same id assigns the table ids of its earlier backups again. */

@@ -25,7 +25,8 @@ public record ClusterMap(
         int nextTableId,
         SortedMap<String, TableDefinition> tables,
         SortedMap<String, AccessKey> accessKeys,
-        InheritedTables inheritedTables) {
+        InheritedTables inheritedTables,
+        ExecutedCalls executedCalls) {
 
     public static ClusterMap createFounding(Topology topology, AccessKey initialKey) {
         byte[] description = topology.getNodes().stream()
@@ -42,21 +43,31 @@ public record ClusterMap(
                         KeyLayout.FIRST_USER_TABLE_ID,
                         noTables,
                         Collections.emptySortedMap(),
-                        InheritedTables.NONE)
+                        InheritedTables.NONE,
+                        ExecutedCalls.NONE)
                 .withAccessKey(initialKey);
     }
 
     public ClusterMap withVersion(long newVersion) {
-        return new ClusterMap(clusterId, newVersion, topology, nextTableId, tables, accessKeys, inheritedTables);
+        return new ClusterMap(
+                clusterId, newVersion, topology, nextTableId, tables, accessKeys, inheritedTables, executedCalls);
     }
 
     public ClusterMap withMinNextTableId(int minId) {
         return new ClusterMap(
-                clusterId, version, topology, Math.max(nextTableId, minId), tables, accessKeys, inheritedTables);
+                clusterId,
+                version,
+                topology,
+                Math.max(nextTableId, minId),
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls);
     }
 
     public ClusterMap withTopology(Topology newTopology) {
-        return new ClusterMap(clusterId, version, newTopology, nextTableId, tables, accessKeys, inheritedTables);
+        return new ClusterMap(
+                clusterId, version, newTopology, nextTableId, tables, accessKeys, inheritedTables, executedCalls);
     }
 
     public ClusterMap withTable(TableDefinition table) {
@@ -68,7 +79,8 @@ public record ClusterMap(
                 newNextTableId,
                 copyWith(tables, table.name(), table),
                 accessKeys,
-                inheritedTables);
+                inheritedTables,
+                executedCalls);
     }
 
     public ClusterMap withoutTable(String name) {
@@ -79,7 +91,8 @@ public record ClusterMap(
                 nextTableId,
                 copyWithout(tables, name),
                 accessKeys,
-                inheritedTables.withDeleted(tables.get(name)));
+                inheritedTables.withDeleted(tables.get(name)),
+                executedCalls);
     }
 
     public ClusterMap withAccessKey(AccessKey key) {
@@ -90,12 +103,24 @@ public record ClusterMap(
                 nextTableId,
                 tables,
                 copyWith(accessKeys, key.id(), key),
-                inheritedTables);
+                inheritedTables,
+                executedCalls);
     }
 
     public ClusterMap withoutAccessKey(String id) {
         return new ClusterMap(
-                clusterId, version, topology, nextTableId, tables, copyWithout(accessKeys, id), inheritedTables);
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                copyWithout(accessKeys, id),
+                inheritedTables,
+                executedCalls);
+    }
+
+    ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
+        return new ClusterMap(clusterId, version, topology, nextTableId, tables, accessKeys, inheritedTables, newCalls);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

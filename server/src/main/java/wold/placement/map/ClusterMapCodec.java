@@ -27,7 +27,7 @@ import wold.runtime.DecodingException;
 
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
-    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}. */
+    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables} or {@link ExecutedCalls}. */
     private static final int FORMAT_VERSION = 3;
 
     private static final int REPLICAS_SECTION_INDEX = 3;
@@ -77,9 +77,9 @@ public final class ClusterMapCodec {
                 encodeCatalog(map)));
     }
 
-    /** Returns the encoded size of all sections but that of the replicas. */
+    /** Returns the encoded size of all sections but that of the replicas, and without the executed calls. */
     static int measureWithoutReplicas(ClusterMap map) {
-        byte[] encoded = encode(map);
+        byte[] encoded = encode(map.withExecutedCalls(ExecutedCalls.NONE));
         return encoded.length - MapSections.splitMap(encoded).sections().get(REPLICAS_SECTION_INDEX).length;
     }
 
@@ -114,7 +114,11 @@ public final class ClusterMapCodec {
                     case 1 -> new InheritedTables(nextTableId, List.of());
                     case 2 -> InheritedTables.NONE;
                     default -> new InheritedTables(reader.readVarint(), readList(reader, ClusterMapCodec::readTable));
-                });
+                },
+                formatVersion < 3
+                        ? ExecutedCalls.NONE
+                        : new ExecutedCalls(readList(
+                                reader, source -> new ExecutedCalls.Entry(source.readLong(), source.readVarlong()))));
     }
 
     private static ByteWriter encodeCatalog(ClusterMap map) {
@@ -123,6 +127,10 @@ public final class ClusterMapCodec {
         writeList(writer, map.accessKeys().values(), ClusterMapCodec::writeAccessKey);
         writer.writeVarint(map.inheritedTables().idLimit());
         writeList(writer, map.inheritedTables().deleted(), ClusterMapCodec::writeTable);
+        writeList(
+                writer,
+                map.executedCalls().entries(),
+                (target, entry) -> target.writeLong(entry.callId()).writeVarint(entry.signedSeconds()));
         return writer;
     }
 
@@ -224,7 +232,9 @@ public final class ClusterMapCodec {
                 | (table.deleting() ? DELETING_FLAG : 0)
                 | (history.restored() ? RESTORED_FLAG : 0)
                 | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
-        writer.writeVarint(history.activationMillis()).writeVarint(history.settingsVersion());
+        writer.writeVarint(history.activationMillis())
+                .writeVarint(history.activationSignedSeconds())
+                .writeVarint(history.settingsVersion());
         history.restorePoint().writeTo(writer);
     }
 
@@ -250,6 +260,7 @@ public final class ClusterMapCodec {
                 (flags & HISTORY_FLAG) == 0
                         ? TableHistory.EMPTY
                         : new TableHistory(
+                                reader.readVarlong(),
                                 reader.readVarlong(),
                                 reader.readVarint(),
                                 (flags & RESTORED_FLAG) != 0,

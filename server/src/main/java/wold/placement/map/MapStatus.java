@@ -14,6 +14,8 @@ public enum MapStatus {
     LIMIT_EXCEEDED,
     /** The map that would have been changed does not have the requester's access key. */
     UNAUTHORIZED,
+    /** The change was skipped, because another attempt of the requester's call has been executed. */
+    REPEATED,
     /** The metadata group did not answer; a change may or may not apply. */
     UNAVAILABLE
 }

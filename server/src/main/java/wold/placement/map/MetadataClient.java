@@ -86,7 +86,7 @@ public final class MetadataClient {
         updateMap(null, change, callback);
     }
 
-    /** The change of a {@code requester} applies only to a map that has its key, and only until its request is stale. */
+    /** The change of a {@code requester} applies only to a map that has its key, once per call, and only until its request is stale. */
     public void updateMap(@Nullable Requester requester, MapChange change, Consumer<MapStatus> callback) {
         if (waitingUpdates.size() >= MAX_WAITING_UPDATES) {
             context.loop().executor().execute(() -> callback.accept(MapStatus.UNAVAILABLE));
@@ -146,11 +146,7 @@ public final class MetadataClient {
         ClusterMap changedMap = currentMap;
         List<MapStatus> statuses = new ArrayList<>();
         for (Update update : batch) {
-            Requester requester = update.requester();
-            MapChange.Outcome outcome =
-                    requester == null || changedMap.accessKeys().containsValue(requester.accessKey())
-                            ? update.change().applyTo(changedMap)
-                            : new MapChange.Outcome(changedMap, MapStatus.UNAUTHORIZED);
+            MapChange.Outcome outcome = applyUpdate(update, changedMap);
             changedMap = outcome.map();
             statuses.add(outcome.status());
         }
@@ -172,6 +168,22 @@ public final class MetadataClient {
         Digest requestId = new Digest(random.nextLong(), random.nextLong());
         Operation operation = new Operation(KEY, compiler.compileWrite(SCHEMA, action));
         sendWrite(batch, new Write(requestId, operation, version, encoded, statuses), true);
+    }
+
+    private static MapChange.Outcome applyUpdate(Update update, ClusterMap map) {
+        Requester requester = update.requester();
+        if (requester == null) {
+            return update.change().applyTo(map);
+        }
+        if (!map.accessKeys().containsValue(requester.accessKey())) {
+            return new MapChange.Outcome(map, MapStatus.UNAUTHORIZED);
+        }
+        MapChange.Outcome outcome = update.change().applyTo(map);
+        if (map.executedCalls().containsCall(requester)) {
+            return outcome.map().equals(map) ? outcome : new MapChange.Outcome(map, MapStatus.REPEATED);
+        }
+        return new MapChange.Outcome(
+                outcome.map().withExecutedCalls(map.executedCalls().withCall(requester)), outcome.status());
     }
 
     private void sendWrite(List<Update> batch, Write write, boolean isFirstSend) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Gatherers;
@@ -107,10 +108,12 @@ public final class AdminClient implements AutoCloseable {
         List<String> failures = new ArrayList<>();
         List<ClusterFile.Node> nodes = selectNodes();
         int startIndex = firstNodeIndex;
+        Map<String, String> headers =
+                Map.of("amz-sdk-invocation-id", UUID.randomUUID().toString());
         for (int index = startIndex; index < startIndex + nodes.size(); index++) {
             ClusterFile.Node node = nodes.get(index % nodes.size());
             try {
-                return callNode(node, operation, request, OPERATION_TIMEOUT);
+                return callNode(node, operation, request, headers, OPERATION_TIMEOUT);
             } catch (IOException exception) {
                 firstNodeIndex = (index + 1) % nodes.size();
                 failures.add(node.name() + ": " + describeFailure(exception));
@@ -124,7 +127,7 @@ public final class AdminClient implements AutoCloseable {
         return file.nodes().stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALLS, node -> {
                     try {
-                        callNode(node, operation, request, STATUS_TIMEOUT);
+                        callNode(node, operation, request, Map.of(), STATUS_TIMEOUT);
                         return Optional.<String>empty();
                     } catch (IOException exception) {
                         return Optional.of(node.name() + ": " + describeFailure(exception));
@@ -136,7 +139,7 @@ public final class AdminClient implements AutoCloseable {
 
     <T> T fetchReport(ClusterFile.Node node, String operation, Class<T> type) throws IOException {
         try {
-            return OperatorApi.MAPPER.treeToValue(callNode(node, operation, Map.of(), STATUS_TIMEOUT), type);
+            return OperatorApi.MAPPER.treeToValue(callNode(node, operation, Map.of(), Map.of(), STATUS_TIMEOUT), type);
         } catch (JacksonException exception) {
             throw new IOException("its report is of another release: " + exception.getOriginalMessage(), exception);
         }
@@ -144,7 +147,7 @@ public final class AdminClient implements AutoCloseable {
 
     <T> T sendOperation(ClusterFile.Node node, String operation, Map<String, ?> request, Class<T> type)
             throws IOException {
-        return OperatorApi.MAPPER.treeToValue(callNode(node, operation, request, OPERATION_TIMEOUT), type);
+        return OperatorApi.MAPPER.treeToValue(callNode(node, operation, request, Map.of(), OPERATION_TIMEOUT), type);
     }
 
     public static String describeFailure(Exception exception) {
@@ -157,9 +160,15 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Throws {@link IOException} if another node may do better, and {@link CommandException} for a refusal. */
-    private JsonNode callNode(ClusterFile.Node node, String operation, Map<String, ?> request, Duration timeout)
+    private JsonNode callNode(
+            ClusterFile.Node node,
+            String operation,
+            Map<String, ?> request,
+            Map<String, String> headers,
+            Duration timeout)
             throws IOException {
-        Response response = sendRequest(node, operation, OperatorApi.MAPPER.writeValueAsBytes(request), timeout);
+        Response response =
+                sendRequest(node, operation, OperatorApi.MAPPER.writeValueAsBytes(request), headers, timeout);
         if (response.isRetryable()) {
             throw new IOException(response.describeError());
         }
@@ -174,6 +183,12 @@ public final class AdminClient implements AutoCloseable {
     /** Sends one request to one node. Throws {@link IOException} if no byte of the body arrives for {@code timeout}. */
     public Response sendRequest(ClusterFile.Node node, String operation, byte[] body, Duration timeout)
             throws IOException {
+        return sendRequest(node, operation, body, Map.of(), timeout);
+    }
+
+    private Response sendRequest(
+            ClusterFile.Node node, String operation, byte[] body, Map<String, String> headers, Duration timeout)
+            throws IOException {
         URI uri = URI.create(node.endpoint() + "/");
         // The client omits a default port from the Host header.
         String host =
@@ -182,8 +197,9 @@ public final class AdminClient implements AutoCloseable {
 
         RequestSigner.Signature signature = new RequestSigner(file.accessKeyId(), file.secretAccessKey(), file.region())
                 .sign(host, target, body, 0, body.length, System.currentTimeMillis());
-        HttpRequest signed = HttpRequest.newBuilder(uri)
-                .header("content-type", SignatureHeaders.JSON_CONTENT_TYPE)
+        HttpRequest.Builder builder = HttpRequest.newBuilder(uri);
+        headers.forEach(builder::header);
+        HttpRequest signed = builder.header("content-type", SignatureHeaders.JSON_CONTENT_TYPE)
                 .header("x-amz-date", signature.timestamp().toString())
                 .header("x-amz-target", target)
                 .header("authorization", signature.authorization().toString())

@@ -1,0 +1,36 @@
+package wold.placement.map;
+
+import java.util.List;
+import java.util.stream.Stream;
+import wold.item.TableHistory;
+
+/** The latest calls of clients that were executed against the map, newest first, so that no other attempt of one changes it. */
+public record ExecutedCalls(List<Entry> entries) {
+    static final ExecutedCalls NONE = new ExecutedCalls(List.of());
+
+    /** Limits the encoding to 7 KB. */
+    private static final int MAX_ENTRY_COUNT = 512;
+
+    /** {@code signedSeconds} is the date of the attempt that was executed first. */
+    record Entry(long callId, long signedSeconds) {}
+
+    /** A first attempt with a later date is a new call of a client that repeats its invocation ids. */
+    boolean containsCall(Requester requester) {
+        return entries.stream()
+                .anyMatch(entry -> entry.callId() == requester.callId()
+                        && !(requester.isFirstAttempt() && requester.signedSeconds() > entry.signedSeconds()));
+    }
+
+    /** Also removes the calls whose signatures have expired. */
+    ExecutedCalls withCall(Requester requester) {
+        if (requester.callId() == Requester.NO_CALL_ID) {
+            return this;
+        }
+        long minSignedSeconds = requester.signedSeconds() - TableHistory.MAX_REQUEST_DELAY_MILLIS / 1000;
+        return new ExecutedCalls(Stream.concat(
+                        Stream.of(new Entry(requester.callId(), requester.signedSeconds())),
+                        entries.stream().filter(entry -> entry.signedSeconds() >= minSignedSeconds))
+                .limit(MAX_ENTRY_COUNT)
+                .toList());
+    }
+}
