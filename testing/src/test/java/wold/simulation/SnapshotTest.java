@@ -249,6 +249,33 @@ class SnapshotTest {
         scenario.waitUntil("the participant excludes the write", () -> !scenario.cluster.faultPoints.isArmed());
     }
 
+    /** A shard that opens epoch 2 no longer reports epoch 1 to the shards on which that snapshot is open. */
+    @Test
+    void opensNoSnapshotOnStatesFromBeforeThePreviousOne() {
+        scenario.cluster.network.addFilter((sender, _, type, address) ->
+                type == SnapshotHost.FIRST_MESSAGE_TYPE && sender.site == SITE_B && address == 1
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : SimulatedNetwork.MessageFilter.PASS);
+        Digest otherToken = RecordingClient.computeDigest("other");
+        List<SnapshotResult> results = new ArrayList<>();
+        scenario.cluster.connectClient(
+                0,
+                Scenario.selectSite(SITE_B),
+                loop -> startCall(
+                        loop,
+                        (snapshots, answer) -> snapshots.createSnapshot(otherToken, LEASE_MILLIS, answer),
+                        results::add));
+        assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
+        assertThat(callOnce((snapshots, answer) -> snapshots.releaseShards(TOKEN, 1, 1, answer)))
+                .isEqualTo(new SnapshotResult.Released());
+
+        scenario.cluster.network.filters.clear();
+        scenario.waitUntil("the other call has an answer", () -> !results.isEmpty());
+
+        assertThat(results).containsExactly(Failure.BUSY);
+        assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
+    }
+
     @Test
     void createsOneOfTwoSimultaneousSnapshots() {
         List<SnapshotResult> results = new ArrayList<>();

@@ -37,7 +37,17 @@ public final class SnapshotClient {
 
     /** Creates the snapshot of {@code token}, or completes it, and renews its lease. Answers Created or a Failure. */
     public void createSnapshot(Digest token, int leaseMillis, Consumer<SnapshotResult> callback) {
-        callAllShards(new SnapshotRequest.Renew(token), callback, states -> {
+        createSnapshot(token, leaseMillis, new SnapshotRequest.Renew(token), 0, callback);
+    }
+
+    /** {@code closedEpoch} was closed on some shard before this call. */
+    private void createSnapshot(
+            Digest token,
+            int leaseMillis,
+            SnapshotRequest.LeaderRequest stateRequest,
+            int closedEpoch,
+            Consumer<SnapshotResult> callback) {
+        callAllShards(stateRequest, callback, states -> {
             SnapshotState latest = Collections.max(states, Comparator.comparingInt(SnapshotState::epoch));
             List<SnapshotState> openStates =
                     states.stream().filter(SnapshotState::isOpen).toList();
@@ -46,6 +56,12 @@ public final class SnapshotClient {
                 releaseShards(token, 0, getShardCount(), _ -> callback.accept(Failure.BUSY));
             } else if (openStates.stream().anyMatch(state -> !state.token().equals(token))) {
                 callback.accept(Failure.BUSY);
+            } else if (!latest.token().equals(token)
+                    && latest.epoch() > closedEpoch
+                    && states.stream().anyMatch(state -> state.epoch() < latest.epoch())) {
+                // A shard can have opened latest.epoch() after its answer. It then needs the other shards to report
+                // that epoch, which they stop when they open the next.
+                createSnapshot(token, leaseMillis, new SnapshotRequest.Describe(), latest.epoch(), callback);
             } else {
                 int epoch = latest.token().equals(token) ? latest.epoch() : latest.epoch() + 1;
                 var target = new SnapshotState(token, epoch, Phase.OPEN, 0, leaseMillis);
