@@ -39,6 +39,10 @@ public final class Applier {
     /** The commit index at which a follower's state machine is notified. */
     private long requestedIndex = Long.MAX_VALUE;
 
+    /** The store's count of deletions when {@code deletionIndex} was set. */
+    private long deletionCount;
+
+    private long deletionIndex;
     private int intervalCount;
     private boolean isQueued;
     private boolean hasBacklog;
@@ -54,6 +58,16 @@ public final class Applier {
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    /** Returns an index that is not below that of the last applied entry that deleted rows. */
+    public long pollDeletionIndex() {
+        long storeDeletionCount = group.storage.getStore().getDeletionCount();
+        if (deletionCount != storeDeletionCount) {
+            deletionCount = storeDeletionCount;
+            deletionIndex = appliedIndex;
+        }
+        return deletionIndex;
     }
 
     Configuration getAppliedConfiguration() {
@@ -85,6 +99,7 @@ public final class Applier {
         group.resetCommitIndex(state.index());
         appliedIndex = state.index();
         savedIndex = state.index();
+        deletionIndex = state.deletionIndex();
         appliedConfiguration = state.configuration();
         expeditedIndex = 0;
         hasBacklog = false;
@@ -102,7 +117,8 @@ public final class Applier {
     public void saveState() {
         if (stateMachine != null && savedIndex != appliedIndex) {
             stateMachine.saveState();
-            group.storage.writeRow(new AppliedState(log.getTerm(appliedIndex), appliedIndex, appliedConfiguration));
+            group.storage.writeRow(new AppliedState(
+                    log.getTerm(appliedIndex), appliedIndex, pollDeletionIndex(), appliedConfiguration));
             savedIndex = appliedIndex;
         }
     }

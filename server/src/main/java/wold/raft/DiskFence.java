@@ -87,7 +87,7 @@ public final class DiskFence {
                 && (group.getLeader() != null
                         || (group.getLeaderId() != PeerStatus.NO_NODE && group.follower.getMatchIndex() > 0))
                 && !isRenewing
-                && !loop.isDiskFull) {
+                && !loop.storage.isLogSpaceLow()) {
             incrementEpoch(storage.getDiskEpoch(loop.nodeId).claimed());
         }
     }

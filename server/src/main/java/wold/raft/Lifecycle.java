@@ -227,7 +227,7 @@ public final class Lifecycle {
 
     /** Makes the log continue from the store's position, and decides whether the replica is recovering. */
     private void reconcileLog(@Nullable AppliedState row) {
-        AppliedState state = row != null ? row : new AppliedState(0, 0, loop.getInitialConfiguration(group.shard));
+        AppliedState state = row != null ? row : new AppliedState(0, 0, 0, loop.getInitialConfiguration(group.shard));
         RaftLog log = group.log;
         GroupStorage storage = group.storage;
         loop.witness.recordLoadedLog(group.shard, Math.max(log.getLastTerm(), state.term()));

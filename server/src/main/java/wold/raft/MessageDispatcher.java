@@ -37,6 +37,7 @@ final class MessageDispatcher {
             case RaftMessage.ResetReply reply -> group.lifecycle.handleResetReply(senderId, reply);
             case RaftMessage.Removal removal -> group.lifecycle.handleRemoval(removal);
             case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
+            case RaftMessage.SnapshotQuery query -> group.follower.handleSnapshotQuery(senderId, query);
             case RaftMessage.TermReply reply -> {
                 group.diskFence.observeEpochs(reply.diskEpochs());
                 if (group.getRecovery() != null) {

@@ -138,6 +138,11 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
+    public boolean isQuorumLogSpaceLow() {
+        return leader != null && leader.isQuorumLogSpaceLow();
+    }
+
+    @Override
     public ByteWriter beginEntry() {
         return loop.beginEntry();
     }

@@ -47,8 +47,10 @@ public sealed interface RaftMessage {
     int DISK_FULL_FLAG = 16;
     /** Flag of an acknowledgement: the sender has used half of its reserve. */
     int LOW_RESERVE_FLAG = 32;
+    /** Flag of an acknowledgement: the sender's write-ahead log is in its last segment, and cannot grow. */
+    int LOW_LOG_SPACE_FLAG = 64;
 
-    int DISK_FLAGS = DISK_FULL_FLAG | LOW_RESERVE_FLAG;
+    int DISK_FLAGS = DISK_FULL_FLAG | LOW_RESERVE_FLAG | LOW_LOG_SPACE_FLAG;
 
     int getType();
 
@@ -214,8 +216,13 @@ public sealed interface RaftMessage {
         }
     }
 
-    /** Transfer ids increase within a term. Empty {@code rows} end the snapshot. */
-    record SnapshotChunk(long term, long transferId, long lastTerm, long lastIndex, int sequence, byte[] rows)
+    /**
+     * Transfer ids increase within a term. Empty {@code rows} end the snapshot.
+     *
+     * @param isRequired whether commits wait for the receiver
+     */
+    record SnapshotChunk(
+            long term, long transferId, long lastTerm, long lastIndex, int sequence, boolean isRequired, byte[] rows)
             implements RaftMessage {
         @Override
         public int getType() {
@@ -224,15 +231,36 @@ public sealed interface RaftMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeVarint(term)
+            writer.writeBoolean(false)
+                    .writeVarint(term)
                     .writeVarint(transferId)
                     .writeVarint(lastTerm)
                     .writeVarint(lastIndex);
-            writer.writeVarint(sequence).writeBytes(rows);
+            writer.writeVarint(sequence).writeBoolean(isRequired).writeBytes(rows);
         }
     }
 
-    record SnapshotReply(long term, long transferId, int writtenChunkCount) implements RaftMessage {
+    /** Asks which chunks have arrived. It has their message type, so that it follows them on their connection. */
+    record SnapshotQuery(long term, long transferId, int queryId) implements RaftMessage {
+        @Override
+        public int getType() {
+            return SNAPSHOT_CHUNK;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeBoolean(true).writeVarint(term).writeVarint(transferId).writeVarint(queryId);
+        }
+    }
+
+    /**
+     * The progress of a transfer.
+     *
+     * @param receivedChunkCount the lowest sequence that has not arrived
+     * @param queryId that of the {@link SnapshotQuery} that this answers, or 0
+     */
+    record SnapshotReply(long term, long transferId, int writtenChunkCount, int receivedChunkCount, int queryId)
+            implements RaftMessage {
         @Override
         public int getType() {
             return SNAPSHOT_REPLY;
@@ -241,6 +269,7 @@ public sealed interface RaftMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeVarint(term).writeVarint(transferId).writeVarint(writtenChunkCount);
+            writer.writeVarint(receivedChunkCount).writeVarint(queryId);
         }
     }
 
@@ -332,14 +361,23 @@ public sealed interface RaftMessage {
                         DiskEpoch.readEpochs(body));
             case REMOVAL -> new Removal(body.readVarlong(), body.readVarlong(), Configuration.readFrom(body));
             case SNAPSHOT_CHUNK ->
-                new SnapshotChunk(
-                        body.readVarlong(),
-                        body.readVarlong(),
+                body.readBoolean()
+                        ? new SnapshotQuery(body.readVarlong(), body.readVarlong(), body.readVarint())
+                        : new SnapshotChunk(
+                                body.readVarlong(),
+                                body.readVarlong(),
+                                body.readVarlong(),
+                                body.readVarlong(),
+                                body.readVarint(),
+                                body.readBoolean(),
+                                body.readBytes());
+            case SNAPSHOT_REPLY ->
+                new SnapshotReply(
                         body.readVarlong(),
                         body.readVarlong(),
                         body.readVarint(),
-                        body.readBytes());
-            case SNAPSHOT_REPLY -> new SnapshotReply(body.readVarlong(), body.readVarlong(), body.readVarint());
+                        body.readVarint(),
+                        body.readVarint());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
             case EPOCH_NOTICE -> new EpochNotice(DiskEpoch.readEpochs(body));
             case RESET_QUERY -> new ResetQuery(body.readLong());

@@ -44,6 +44,11 @@ public interface Replica {
         return false;
     }
 
+    /** Returns whether this leader, or such a follower, has little space left in its write-ahead log. */
+    default boolean isQuorumLogSpaceLow() {
+        return false;
+    }
+
     /** A hint that this replica is about to append, so that the cache misses of several replicas can overlap. */
     void queueAppendPrefetch();
 

@@ -11,6 +11,9 @@ public interface LoopStorage {
     /** A snapshot or a large backlog leaves this share of the reserve for elections, table deletions and compactions. */
     int MIN_RESERVE_PERCENT = 12;
 
+    /** The share of the reserve that even a small backlog, or a snapshot that a quorum needs, leaves for checkpoints. */
+    int CHECKPOINT_RESERVE_PERCENT = 2;
+
     /**
      * Replays this loop's records to {@code listener} in order, from a point at or before the start of the last
      * completed checkpoint. Called once, before any record is written; the only method that may block.
@@ -53,6 +56,14 @@ public interface LoopStorage {
     /** Returns the share of the disk's reserve that will be free after a checkpoint, from 0 to 100. */
     default int getReservePercent() {
         return 100;
+    }
+
+    /**
+     * Returns whether the log is in its last segment, and a checkpoint may lack the space to recycle another. Periodic
+     * records must then stop, because a full log ends elections and reads.
+     */
+    default boolean isLogSpaceLow() {
+        return getReservePercent() < CHECKPOINT_RESERVE_PERCENT;
     }
 
     /** Returns how long the oldest unfinished {@link ShardStore#load} of this loop has waited, or 0 without one. */

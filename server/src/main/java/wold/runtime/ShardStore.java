@@ -74,6 +74,9 @@ public interface ShardStore {
     interface SnapshotWriter {
         void writeChunk(byte[] chunk, Runnable onWritten);
 
+        /** States that a quorum needs this snapshot, which may then use more of a full disk's reserve. */
+        default void markRequired() {}
+
         /**
          * Replaces the store's rows atomically and durably. The caller does not use the store until
          * {@code onInstalled}; callbacks of earlier loads and scans may be dropped.

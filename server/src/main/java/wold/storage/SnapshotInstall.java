@@ -35,6 +35,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private long receivedBytes;
     private boolean isCommitted;
     private volatile boolean isAborted;
+    private volatile boolean isRequired;
 
     SnapshotInstall(
             LoopRows rows,
@@ -75,6 +76,11 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         });
     }
 
+    @Override
+    public void markRequired() {
+        isRequired = true;
+    }
+
     /** A retry after a full disk continues with {@link #row} and the remainder of {@code body}. */
     private void writeRows(ByteReader body, long snapshotBytes) {
         if (isAborted) {
@@ -98,13 +104,14 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
 
     /**
      * Below half of the reserve, a snapshot may take half of the space above {@link LoopStorage#MIN_RESERVE_PERCENT}, which
-     * remains for the log and for compactions. One that frees more than it takes may use that space too.
+     * remains for the log and for compactions. One that frees more than it takes may use that space too, and one that a
+     * quorum needs most of it.
      */
     private void checkFreeSpace(long snapshotBytes) {
         long freeBytes = rows.context.environment().disk().getFreeBytes();
         long reserveBytes = rows.context.settings().reserveBytes();
-        long minFreeBytes =
-                snapshotBytes < replacedBytes / 2 ? 0 : reserveBytes * LoopStorage.MIN_RESERVE_PERCENT / 100;
+        int minReservePercent = isRequired ? LoopStorage.CHECKPOINT_RESERVE_PERCENT : LoopStorage.MIN_RESERVE_PERCENT;
+        long minFreeBytes = snapshotBytes < replacedBytes / 2 ? 0 : reserveBytes * minReservePercent / 100;
         if (freeBytes < reserveBytes * LoopStorage.LOW_RESERVE_PERCENT / 100
                 && snapshotBytes > freeBytes - minFreeBytes) {
             throw new StorageException(

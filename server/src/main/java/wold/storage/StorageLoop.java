@@ -211,6 +211,11 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     }
 
     @Override
+    public boolean isLogSpaceLow() {
+        return LoopStorage.super.isLogSpaceLow() && !disk.segments().hasSpare();
+    }
+
+    @Override
     public long getUnsyncedBytes() {
         return unsyncedBytes;
     }

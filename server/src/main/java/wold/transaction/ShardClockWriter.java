@@ -19,6 +19,7 @@ final class ShardClockWriter {
     private final boolean isMetadataGroup;
     private final long entryIntervalMillis;
     private long loggedOffsetMillis;
+    private long clockEntryIndex;
 
     ShardClockWriter(LoopServices services, ShardLeader leader) {
         this.services = services;
@@ -39,7 +40,7 @@ final class ShardClockWriter {
     }
 
     void appendDueEntries() {
-        if (leader.ledger.getRecordCount() == 0 && !isMetadataGroup) {
+        if ((leader.ledger.getRecordCount() == 0 && !isMetadataGroup) || mustSaveLogSpace()) {
             return;
         }
         long clusterMillis = services.clusterClock.getMillis();
@@ -50,7 +51,13 @@ final class ShardClockWriter {
         } else if (leader.isCommitted(leader.getTailPosition().index())
                 && clockMillis - leader.ledger.getClockMillis() > getEntryIntervalMillis()) {
             leader.appendCommand(new Command.AdvanceClock(clockMillis), false);
+            clockEntryIndex = leader.getTailPosition().index();
         }
+    }
+
+    /** A clock entry still follows any other entry, so that no time in the shard's state is ahead of its logged clock. */
+    private boolean mustSaveLogSpace() {
+        return leader.getTailPosition().index() == clockEntryIndex && leader.isQuorumLogSpaceLow();
     }
 
     /** A failover loses the time since the last entry, and a full ledger admits no writes that would log it. */

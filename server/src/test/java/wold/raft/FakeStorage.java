@@ -43,6 +43,7 @@ final class FakeStorage implements LoopStorage {
     int reservePercent = 100;
     long reserveBytes = 16 << 20;
     long deletionCount;
+    boolean hasRequiredSnapshot;
     long syncCount;
     long stallNanos;
     boolean canAcceptEntries = true;
@@ -290,6 +291,11 @@ final class FakeStorage implements LoopStorage {
                         newRows.put(reader.readBytes(), reader.readBytes());
                     }
                     node.scheduleDiskTask(onWritten);
+                }
+
+                @Override
+                public void markRequired() {
+                    hasRequiredSnapshot = true;
                 }
 
                 @Override

@@ -58,6 +58,28 @@ class FullFollowerTest {
     }
 
     @Test
+    void sendsDeletionsToAFullFollowerAfterTheOtherMembersHaveRestarted() {
+        long commitIndex = pauseFollower();
+        cluster.isolatedNodeIds.add(3);
+        for (TestNode node : cluster.nodes.subList(0, 2)) {
+            node.storage.deletionCount++;
+            node.runIteration(node.storage::startCheckpoint);
+            cluster.runFor(1_000);
+            node.crash();
+            node.start();
+            cluster.runFor(5_000);
+        }
+        // The leader learns of the full disk before its first entries arrive.
+        cluster.isLost = envelope -> envelope.targetId() == 3
+                && (envelope.body().length > 64 || envelope.type() == RaftMessage.SNAPSHOT_CHUNK);
+        cluster.isolatedNodeIds.clear();
+        cluster.runFor(3_000);
+        cluster.isLost = _ -> false;
+
+        cluster.runUntil(30_000, () -> cluster.getNode(3).getStatus(0).appliedIndex() >= commitIndex);
+    }
+
+    @Test
     void resumesAFollowerWithSpaceAfterItsEntriesWereDiscarded() {
         TestCluster smallCluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT.withMaxLogBytes(1_000));
         smallCluster.getNode(1).storage.scratchFile.freeDiskBytes = 0;
@@ -72,6 +94,25 @@ class FullFollowerTest {
         smallCluster.runUntil(5_000, smallCluster::hasConverged);
         assertThat(smallCluster.getNode(3).host.getStatistics().installedSnapshotCount())
                 .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksASnapshotAsRequiredOnlyIfAQuorumNeedsIt(boolean isOtherFollowerDown) {
+        TestCluster smallCluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT.withMaxLogBytes(1_000));
+        smallCluster.getNode(1).storage.scratchFile.freeDiskBytes = 0;
+        smallCluster.getNode(3).crash();
+        smallCluster.appendCommands(100, 1_000);
+        smallCluster.runFor(10_000);
+        if (isOtherFollowerDown) {
+            smallCluster.getNode(2).crash();
+            smallCluster.runFor(500);
+        }
+
+        smallCluster.getNode(3).start();
+        smallCluster.runUntil(5_000, () -> smallCluster.countSnapshots() == 1);
+
+        assertThat(smallCluster.getNode(3).storage.hasRequiredSnapshot).isEqualTo(isOtherFollowerDown);
     }
 
     @Test

@@ -71,14 +71,15 @@ class LowSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H23: a snapshot cannot use the last 12% of the reserve",
-            withExceptions = AssertionError.class)
     void installsASmallSnapshotBelowTheMinimumReserve() {
         try (StorageTestNode node = startNode()) {
             node.getStore(0).put(new byte[Integer.BYTES], new byte[100]);
             setFreeBytes(node, SETTINGS.reserveBytes() / 10);
             var transfer = new SnapshotTransfer(node, 0, 1);
+            node.runSteps(2000);
+            assertThat(transfer.isInstalled).isFalse();
+
+            transfer.writer.markRequired();
             node.runSteps(2000);
             assertThat(transfer.isInstalled).isTrue();
         }

@@ -7,6 +7,7 @@ import static wold.simulation.Scenario.SITE_B;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,35 @@ class FullDiskTest {
         assertThat(scenario.sendOnce(SITE_B, scenario.createTransaction(key)))
                 .isEqualTo(new Result.Refused(Refusal.DISK_FULL));
         scenario.assertApplied(key, write);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void appendsNoClockEntryInTheLastLogSegment(int fullSiteCount) {
+        var write = scenario.createTransaction(key);
+        scenario.commitWrite(SITE_B, write);
+        var fullMachines = scenario.cluster.listMachines(machine -> machine.site < fullSiteCount);
+        fullMachines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.EXHAUSTED);
+        scenario.waitUntil(
+                "the renewals of disk epochs have reached the last segment",
+                () -> fullMachines.stream()
+                        .map(machine -> machine.getProcess().loops.getFirst().getNodeLoop())
+                        .allMatch(loop -> loop.getStorage().isLogSpaceLow()));
+        scenario.scheduler.runFor(20 * SECOND);
+        List<Long> lastIndexes = listLastIndexes();
+
+        scenario.scheduler.runFor(40 * SECOND);
+
+        assertThat(listLastIndexes()).isEqualTo(lastIndexes);
+        scenario.assertApplied(key, write);
+    }
+
+    private List<Long> listLastIndexes() {
+        return IntStream.rangeClosed(0, scenario.cluster.settings.shardCount())
+                .boxed()
+                .flatMap(shard -> scenario.simulation.inspector.listReplicas(shard).stream())
+                .map(replica -> replica.status().lastIndex())
+                .toList();
     }
 
     @Test

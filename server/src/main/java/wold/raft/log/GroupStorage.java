@@ -23,11 +23,11 @@ public final class GroupStorage {
     private static final int SPAN_RECORD = 2;
     private static final int DISK_EPOCHS_RECORD = 3;
     private static final int SPAN_PART_RECORD = 4;
-    private static final int ROW_VERSION = 1;
+    private static final int ROW_VERSION = 2;
     private static final byte[] ROW_KEY = new byte[5];
 
-    /** The log position that the other rows of the store reflect. */
-    public record AppliedState(long term, long index, Configuration configuration) {}
+    /** The log position that the other rows of the store reflect. No entry after {@code deletionIndex} deleted one. */
+    public record AppliedState(long term, long index, long deletionIndex, Configuration configuration) {}
 
     private final LoopStorage storage;
     private final SyncQueue syncQueue;
@@ -113,12 +113,12 @@ public final class GroupStorage {
     }
 
     /**
-     * Like {@link #raiseDiskEpoch}, but a renewal stays in memory while the reserve is exhausted, because its records would
+     * Like {@link #raiseDiskEpoch}, but a renewal stays in memory while the log's space is low, because its records would
      * fill the log. No member waits for that record.
      */
     public void observeDiskEpoch(int nodeId, DiskEpoch epoch) {
         DiskEpoch knownEpoch = getDiskEpoch(nodeId);
-        if (isReserveExhausted() && knownEpoch.isRenewedBy(epoch)) {
+        if (storage.isLogSpaceLow() && knownEpoch.isRenewedBy(epoch)) {
             mergeDiskEpoch(nodeId, epoch);
         } else if (epoch.exceeds(knownEpoch)) {
             raiseDiskEpoch(nodeId, epoch);
@@ -126,13 +126,9 @@ public final class GroupStorage {
     }
 
     public void writeDeferredEpochs() {
-        if (hasUnwrittenEpochs && !isReserveExhausted()) {
+        if (hasUnwrittenEpochs && !storage.isLogSpaceLow()) {
             writeDiskEpochs();
         }
-    }
-
-    private boolean isReserveExhausted() {
-        return storage.getReservePercent() < LoopStorage.MIN_RESERVE_PERCENT;
     }
 
     private void mergeDiskEpoch(int nodeId, DiskEpoch epoch) {
@@ -234,7 +230,8 @@ public final class GroupStorage {
 
     public void writeRow(AppliedState state) {
         ByteWriter writer = new ByteWriter(64).writeByte(ROW_VERSION);
-        state.configuration().writeTo(writer.writeVarint(state.term()).writeVarint(state.index()));
+        writer.writeVarint(state.term()).writeVarint(state.index()).writeVarint(state.deletionIndex());
+        state.configuration().writeTo(writer);
         getStore().put(ROW_KEY, writer.toByteArray());
     }
 
@@ -256,10 +253,14 @@ public final class GroupStorage {
     private AppliedState decodeRow(byte[] value) {
         var reader = new ByteReader(value);
         int version = reader.readByte();
-        if (version != ROW_VERSION) {
+        if (version < 1 || version > ROW_VERSION) {
             throw new DecodingException("unknown raft row version=" + version + ", shard=" + shard);
         }
-        return new AppliedState(reader.readVarlong(), reader.readVarlong(), Configuration.readFrom(reader));
+        return new AppliedState(
+                reader.readVarlong(),
+                reader.readVarlong(),
+                version == 1 ? 0 : reader.readVarlong(),
+                Configuration.readFrom(reader));
     }
 
     private void endRecord() {

@@ -14,8 +14,6 @@ import wold.runtime.LoopStorage;
 
 /** Accepts the leader's entries and snapshots, acknowledges them once they are durable, and infers commits. */
 public final class Follower {
-    /** The share of the reserve that even a small backlog leaves free. */
-    private static final int BACKLOG_RESERVE_PERCENT = 2;
     /** A backlog is written to the log and to a checkpoint, and may take half of the usable space. */
     private static final int BACKLOG_SPACE_FACTOR = 4;
 
@@ -168,7 +166,8 @@ public final class Follower {
 
     private boolean hasSpaceForBacklog(long backlogBytes) {
         int reservePercent = loop.storage.getReservePercent();
-        long usableBytes = loop.storage.getReserveBytes() * (reservePercent - BACKLOG_RESERVE_PERCENT) / 100;
+        long usableBytes =
+                loop.storage.getReserveBytes() * (reservePercent - LoopStorage.CHECKPOINT_RESERVE_PERCENT) / 100;
         return reservePercent >= LoopStorage.MIN_RESERVE_PERCENT || backlogBytes <= usableBytes / BACKLOG_SPACE_FACTOR;
     }
 
@@ -229,6 +228,9 @@ public final class Follower {
     }
 
     public void handleSnapshotChunk(int senderId, RaftMessage.SnapshotChunk chunk) {
+        // The check counts the chunk as a contact. Otherwise the stamps that queue behind chunks would look like a
+        // silence.
+        isLeaderUnverified = true;
         if (!acceptLeader(senderId, chunk.term())) {
             return;
         }
@@ -246,6 +248,19 @@ public final class Follower {
         }
         chunkNanos = loop.nowNanos;
         snapshotReceiver.handleChunk(chunk);
+    }
+
+    public void handleSnapshotQuery(int senderId, RaftMessage.SnapshotQuery query) {
+        if (!acceptLeader(senderId, query.term())) {
+            return;
+        }
+        if (snapshotReceiver != null && snapshotReceiver.transferId == query.transferId()) {
+            chunkNanos = loop.nowNanos;
+            snapshotReceiver.sendReply(query.queryId());
+        } else {
+            group.sendMessage(
+                    senderId, new RaftMessage.SnapshotReply(query.term(), query.transferId(), 0, 0, query.queryId()));
+        }
     }
 
     /** Every chunk before {@code endChunk} has been written. */
@@ -268,8 +283,9 @@ public final class Follower {
         // Flow control can delay the next chunk for any time, so only the leader's silence counts as a timeout. A full
         // disk may get no further chunk, and needs the space.
         if (snapshotReceiver != null
-                && ((loop.isDiskFull ? loop.nowNanos - chunkNanos : sinceContactNanos)
-                                > SnapshotSender.getTimeoutNanos(loop.settings)
+                && (sinceContactNanos > SnapshotSender.getDeliveryTimeoutNanos(loop.settings)
+                        || (loop.isDiskFull
+                                && loop.nowNanos - chunkNanos > SnapshotSender.getTimeoutNanos(loop.settings))
                         || matchIndex >= snapshotReceiver.lastIndex)) {
             abortSnapshot();
         }
@@ -337,9 +353,11 @@ public final class Follower {
         if (!loop.isDiskFull) {
             return 0;
         }
-        return loop.storage.getReservePercent() < LoopStorage.LOW_RESERVE_PERCENT
-                ? RaftMessage.DISK_FLAGS
-                : RaftMessage.DISK_FULL_FLAG;
+        return RaftMessage.DISK_FULL_FLAG
+                | (loop.storage.getReservePercent() < LoopStorage.LOW_RESERVE_PERCENT
+                        ? RaftMessage.LOW_RESERVE_FLAG
+                        : 0)
+                | (loop.storage.isLogSpaceLow() ? RaftMessage.LOW_LOG_SPACE_FLAG : 0);
     }
 
     private void abortSnapshot() {

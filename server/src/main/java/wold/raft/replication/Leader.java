@@ -62,11 +62,6 @@ public final class Leader {
     /** Whether the current voters with free space are no quorum, and another voter has used half of its reserve. */
     private boolean isQuorumReserveLow;
 
-    /** The store's count of deletions, and an index that is not below the last of them. */
-    private long deletionCount;
-
-    private long deletionIndex;
-
     private boolean isClosed;
     private boolean isDirty;
     private boolean isLazy;
@@ -128,11 +123,16 @@ public final class Leader {
         return isQuorumReserveLow;
     }
 
+    public boolean isQuorumLogSpaceLow() {
+        return loop.storage.isLogSpaceLow()
+                || (isQuorumReserveLow
+                        && Arrays.stream(members)
+                                .anyMatch(
+                                        member -> member.isVoter() && member.isLogSpaceLow() && member.isReachable()));
+    }
+
     private void limitDiskUse() {
-        if (deletionCount != group.storage.getStore().getDeletionCount()) {
-            deletionCount = group.storage.getStore().getDeletionCount();
-            deletionIndex = group.getAppliedIndex();
-        }
+        long deletionIndex = group.applier.pollDeletionIndex();
         int weightWithSpace = 0;
         boolean hasLowReserve = false;
         for (Progress member : members) {
@@ -368,8 +368,8 @@ public final class Leader {
 
     public void onPeerChanged(Peer peer, Peer.Change change) {
         Progress member = findMember(peer.nodeId);
-        if (member != null && (change != Peer.Change.RETURNED || !member.isCaughtUp())) {
-            member.sendProbe();
+        if (member != null) {
+            member.handlePeerChange(change);
         }
     }
 

@@ -131,8 +131,12 @@ public final class Progress {
      */
     boolean isPaced() {
         return matchIndex == stalledIndex
-                || (!(isVoter() && leader.lacksCaughtUpQuorum())
-                        && loop.nowNanos - loop.lastWriteNanos < MAX_IDLE_PACING_NANOS);
+                || (!isRequired() && loop.nowNanos - loop.lastWriteNanos < MAX_IDLE_PACING_NANOS);
+    }
+
+    /** Returns whether commits wait for this member's catch-up. */
+    boolean isRequired() {
+        return isVoter() && leader.lacksCaughtUpQuorum();
     }
 
     public boolean canLead() {
@@ -149,6 +153,10 @@ public final class Progress {
 
     boolean isReserveLow() {
         return (flags & RaftMessage.LOW_RESERVE_FLAG) != 0;
+    }
+
+    boolean isLogSpaceLow() {
+        return (flags & RaftMessage.LOW_LOG_SPACE_FLAG) != 0;
     }
 
     public boolean isDiskFull() {
@@ -262,6 +270,14 @@ public final class Progress {
         }
     }
 
+    /** A snapshot outlasts a suspicion, which its own chunks can cause on a slow link. */
+    void handlePeerChange(Peer.Change change) {
+        if (change == Peer.Change.RESTARTED
+                || (snapshotSender == null && (change == Peer.Change.SUSPECTED || !isCaughtUp()))) {
+            sendProbe();
+        }
+    }
+
     void sendProbe() {
         probeAt(sentIndex);
     }
@@ -317,7 +333,7 @@ public final class Progress {
         streamEntries();
         long heartbeatNanos = loop.settings.heartbeatNanos();
         if (snapshotSender != null && !snapshotSender.hasTimedOut()) {
-            snapshotSender.resendIfDue();
+            snapshotSender.sendQueryIfDue();
         } else if (snapshotSender != null
                 || (mode != Mode.PROBING && loop.nowNanos - replyNanos > 2 * heartbeatNanos)) {
             sendProbe();

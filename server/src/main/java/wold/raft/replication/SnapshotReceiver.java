@@ -33,9 +33,11 @@ final class SnapshotReceiver {
         if (chunk.transferId() != transferId) {
             return;
         }
-
+        if (chunk.isRequired()) {
+            writer.markRequired();
+        }
         if (chunk.sequence() < writtenChunkCount) {
-            sendReply();
+            sendReply(0);
         } else {
             waitingChunks.put(chunk.sequence(), chunk);
             writeNextChunk();
@@ -72,11 +74,18 @@ final class SnapshotReceiver {
             return;
         }
         waitingChunks.remove(writtenChunkCount++);
-        sendReply();
+        sendReply(0);
         writeNextChunk();
     }
 
-    private void sendReply() {
-        group.sendMessage(senderId, new RaftMessage.SnapshotReply(group.getTerm(), transferId, writtenChunkCount));
+    void sendReply(int queryId) {
+        int receivedChunkCount = writtenChunkCount;
+        while (waitingChunks.containsKey(receivedChunkCount)) {
+            receivedChunkCount++;
+        }
+        group.sendMessage(
+                senderId,
+                new RaftMessage.SnapshotReply(
+                        group.getTerm(), transferId, writtenChunkCount, receivedChunkCount, queryId));
     }
 }

@@ -7,8 +7,13 @@ import wold.raft.RaftMessage;
 import wold.raft.RaftSettings;
 import wold.runtime.ShardStore;
 
-/** Streams the applied state to one member, with a window of unacknowledged chunks. */
+/**
+ * Streams the applied state to one member, with a window of unacknowledged chunks. No timeout distinguishes a lost chunk from a
+ * slow link, so a chunk is repeated only if a query that was sent after it has arrived without it.
+ */
 final class SnapshotSender {
+    private static final int TIMEOUTS_PER_DELIVERY_TIMEOUT = 12;
+
     final long lastIndex;
 
     private final RaftLoop loop;
@@ -21,7 +26,14 @@ final class SnapshotSender {
     private final ArrayDeque<RaftMessage.SnapshotChunk> unacknowledgedChunks = new ArrayDeque<>();
     private int readChunkCount;
     private long progressNanos;
-    private long resendNanos;
+    private long queryNanos;
+    /** When the first query since the last progress was answered, or {@code Long.MAX_VALUE}. */
+    private long stallNanos = Long.MAX_VALUE;
+
+    private int queryCount;
+    /** The queries through this id precede the last transmission of a chunk. */
+    private int outdatedQueryId;
+
     private boolean isReading;
     private boolean hasReadEnd;
     private boolean isClosed;
@@ -39,9 +51,14 @@ final class SnapshotSender {
         this.progressNanos = loop.nowNanos;
     }
 
-    /** Returns the time without progress after which either side abandons a transfer. */
+    /** Returns the time after which a transfer is abandoned if the receiver does not write what has reached it. */
     static long getTimeoutNanos(RaftSettings settings) {
         return 2 * settings.electionTimeoutNanos();
+    }
+
+    /** Returns how long chunks may wait in the queue of a slow link. */
+    static long getDeliveryTimeoutNanos(RaftSettings settings) {
+        return TIMEOUTS_PER_DELIVERY_TIMEOUT * getTimeoutNanos(settings);
     }
 
     void readNextChunk() {
@@ -63,11 +80,20 @@ final class SnapshotSender {
     }
 
     void handleReply(RaftMessage.SnapshotReply reply) {
-        while (reply.transferId() == transferId
-                && !unacknowledgedChunks.isEmpty()
+        if (reply.transferId() != transferId) {
+            return;
+        }
+        while (!unacknowledgedChunks.isEmpty()
                 && unacknowledgedChunks.element().sequence() < reply.writtenChunkCount()) {
             peer.releaseWindow(unacknowledgedChunks.remove().rows().length);
             progressNanos = loop.nowNanos;
+            stallNanos = Long.MAX_VALUE;
+        }
+        if (reply.queryId() > outdatedQueryId && !unacknowledgedChunks.isEmpty()) {
+            stallNanos = Math.min(stallNanos, loop.nowNanos);
+            unacknowledgedChunks.stream()
+                    .filter(chunk -> chunk.sequence() >= reply.receivedChunkCount())
+                    .forEach(this::sendChunk);
         }
         readNextChunk();
     }
@@ -79,15 +105,18 @@ final class SnapshotSender {
     }
 
     boolean hasTimedOut() {
-        return !unacknowledgedChunks.isEmpty() && loop.nowNanos - progressNanos > getTimeoutNanos(loop.settings);
+        long timeoutNanos = getTimeoutNanos(loop.settings);
+        return !unacknowledgedChunks.isEmpty()
+                && (loop.nowNanos - timeoutNanos > stallNanos
+                        || (peer.isSuspected() && peer.getStableNanos() > timeoutNanos)
+                        || loop.nowNanos - progressNanos > getDeliveryTimeoutNanos(loop.settings));
     }
 
-    /** The interval grows, because copies only lengthen the queue of a slow receiver. */
-    void resendIfDue() {
-        long intervalNanos = Math.max(2 * peer.getReplyTimeoutNanos(), 2 * (resendNanos - progressNanos));
-        if (loop.nowNanos - Math.max(progressNanos, resendNanos) > intervalNanos) {
-            resendNanos = loop.nowNanos;
-            unacknowledgedChunks.forEach(chunk -> group.sendMessage(peer.nodeId, chunk));
+    void sendQueryIfDue() {
+        if (!unacknowledgedChunks.isEmpty()
+                && loop.nowNanos - Math.max(progressNanos, queryNanos) > peer.getReplyTimeoutNanos()) {
+            queryNanos = loop.nowNanos;
+            group.sendMessage(peer.nodeId, new RaftMessage.SnapshotQuery(group.getTerm(), transferId, ++queryCount));
         }
     }
 
@@ -120,10 +149,15 @@ final class SnapshotSender {
             progressNanos = loop.nowNanos;
         }
         hasReadEnd = rows.length == 0;
-        var chunk =
-                new RaftMessage.SnapshotChunk(group.getTerm(), transferId, lastTerm, lastIndex, readChunkCount++, rows);
+        var chunk = new RaftMessage.SnapshotChunk(
+                group.getTerm(), transferId, lastTerm, lastIndex, readChunkCount++, member.isRequired(), rows);
         unacknowledgedChunks.add(chunk);
-        group.sendMessage(peer.nodeId, chunk);
+        sendChunk(chunk);
         readNextChunk();
+    }
+
+    private void sendChunk(RaftMessage.SnapshotChunk chunk) {
+        outdatedQueryId = queryCount;
+        group.sendMessage(peer.nodeId, chunk);
     }
 }

@@ -176,6 +176,10 @@ public abstract class LeaderLog {
         services.sender.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), result));
     }
 
+    public boolean isQuorumLogSpaceLow() {
+        return replica.isQuorumLogSpaceLow();
+    }
+
     /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
     public boolean canUseNotice(Caller caller) {
         return !services.router.isInOwnSite(caller.nodeId()) && replica.formsMajorityWithLeader();

@@ -1,0 +1,112 @@
+package wold.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.runtime.ByteReader;
+
+/** The leader's messages to node 3 share one FIFO queue, in which only snapshot chunks take time. */
+class SlowLinkSnapshotTest {
+    private static final RaftSettings SMALL = TestCluster.SMALL_SETTINGS;
+    private static final RaftSettings SETTINGS = new RaftSettings(
+            SMALL.lazyDelayNanos(),
+            SMALL.applyIntervalNanos(),
+            SMALL.retryNanos(),
+            SMALL.heartbeatNanos(),
+            SMALL.electionTimeoutNanos(),
+            SMALL.maxLogBytes(),
+            SMALL.maxUncommittedBytes(),
+            SMALL.maxAppendBytes(),
+            SMALL.catchUpWindowBytes(),
+            /* snapshotChunkBytes= */ 1,
+            /* snapshotWindowChunks= */ 8,
+            /* maxSnapshotCount= */ 4);
+
+    private record ChunkId(int shard, int sequence) {}
+
+    private final List<ChunkId> sentChunks = new ArrayList<>();
+    private final Set<Integer> sequencesToDrop = new TreeSet<>();
+    private long queueEndNanos;
+    private long delayNanos;
+
+    @ParameterizedTest
+    @CsvSource({"1,1000", "1,1800", "4,200", "4,1800"})
+    void sendsEachChunkOnce(int shardCount, int chunkMillis) {
+        TestCluster cluster = startTransfer(shardCount, chunkMillis);
+
+        cluster.runUntil(10_000 + 40L * shardCount * chunkMillis, cluster::hasConverged);
+
+        assertThat(cluster.countSnapshots()).isEqualTo(shardCount);
+        assertThat(sentChunks).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H55: a follower drops a chunk that arrives after 2 s without a message of the leader's node",
+            withExceptions = AssertionError.class)
+    void completesIfEachChunkTakesThreeSeconds() {
+        TestCluster cluster = startTransfer(1, 3_000);
+
+        cluster.runUntil(130_000, cluster::hasConverged);
+    }
+
+    @Test
+    void continuesAfterAShortSuspicionOfTheReceiver() {
+        TestCluster cluster = startTransfer(1, 300);
+        cluster.runUntil(10_000, () -> sentChunks.size() > 10);
+
+        TestNode leader = cluster.getNode(1);
+        leader.falseSuspicionEndNanos = leader.getNanos() + MILLISECONDS.toNanos(100);
+        cluster.runUntil(30_000, cluster::hasConverged);
+
+        assertThat(sentChunks).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void resendsLostChunksWithinTheTransfer() {
+        sequencesToDrop.addAll(List.of(0, 11));
+        TestCluster cluster = startTransfer(1, 10);
+
+        cluster.runUntil(8_000, cluster::hasConverged);
+
+        assertThat(sequencesToDrop).isEmpty();
+        assertThat(cluster.getNode(1).host.getStatistics().sentSnapshotCount()).isOne();
+    }
+
+    private TestCluster startTransfer(int shardCount, int chunkMillis) {
+        TestCluster cluster = TestCluster.startCluster(3, 3, shardCount, SETTINGS);
+        cluster.getNode(1).storage.scratchFile.freeDiskBytes = 0;
+        cluster.getNode(3).crash();
+        cluster.runUnderLoad(8_000);
+        cluster.isLost = envelope -> {
+            delayNanos = 0;
+            if (envelope.senderId() != 1 || envelope.targetId() != 3) {
+                return false;
+            }
+            queueEndNanos = Math.max(queueEndNanos, cluster.nowNanos);
+            if (envelope.type() == RaftMessage.SNAPSHOT_CHUNK
+                    && RaftMessage.readFrom(envelope.type(), new ByteReader(envelope.body()))
+                            instanceof RaftMessage.SnapshotChunk chunk
+                    && chunk.rows().length > 0) {
+                if (sequencesToDrop.remove(chunk.sequence())) {
+                    return true;
+                }
+                sentChunks.add(new ChunkId(envelope.shard(), chunk.sequence()));
+                queueEndNanos += MILLISECONDS.toNanos(chunkMillis);
+            }
+            delayNanos = queueEndNanos - cluster.nowNanos;
+            return false;
+        };
+        cluster.jitterNanos = () -> delayNanos;
+        cluster.getNode(3).start();
+        return cluster;
+    }
+}
