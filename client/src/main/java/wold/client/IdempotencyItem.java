@@ -1,6 +1,5 @@
 package wold.client;
 
-import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -36,9 +35,9 @@ public final class IdempotencyItem {
     private final String idempotencyKey;
     private final AttributeValue digest;
     private final int actionCount;
-    private final @Nullable Instant expiry;
+    private final @Nullable KeyExpiry expiry;
 
-    IdempotencyItem(String idempotencyKey, String digest, int actionCount, @Nullable Instant expiry) {
+    IdempotencyItem(String idempotencyKey, String digest, int actionCount, @Nullable KeyExpiry expiry) {
         this.idempotencyKey = idempotencyKey;
         this.digest = AttributeValue.fromS(digest);
         this.actionCount = actionCount;
@@ -85,7 +84,7 @@ public final class IdempotencyItem {
         Map<String, AttributeValue> item = new HashMap<>(encodeKey());
         item.put(digestAttribute, digest);
         if (expiry != null) {
-            item.put(WoldClient.EXPIRY_ATTRIBUTE, AttributeValue.fromN(Long.toString(expiry.getEpochSecond())));
+            item.put(WoldClient.EXPIRY_ATTRIBUTE, AttributeValue.fromN(Long.toString(expiry.computeEpochSecond())));
         }
         return item;
     }

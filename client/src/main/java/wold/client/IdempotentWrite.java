@@ -1,6 +1,7 @@
 package wold.client;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,20 +33,9 @@ final class IdempotentWrite {
     }
 
     Outcome resolveOutcome(List<TransactWriteItem> items) throws DeadlineException {
-        List<TransactWriteItem> allItems = new ArrayList<>(items);
-        allItems.add(TransactWriteItem.builder()
-                .put(put -> put.tableName(tableName)
-                        .item(keyItem.encodeCommit())
-                        .conditionExpression(IdempotencyItem.ABSENCE_CONDITION)
-                        .returnValuesOnConditionCheckFailure(ReturnValuesOnConditionCheckFailure.ALL_OLD))
-                .build());
         while (true) {
-            String token = UUID.randomUUID().toString();
             try {
-                loop.sendRequest(
-                        (client, timeout) -> client.transactWriteItems(request -> request.transactItems(allItems)
-                                .clientRequestToken(token)
-                                .overrideConfiguration(timeout)));
+                sendTransaction(items);
                 return new Outcome.Committed();
             } catch (TransactionCanceledException e) {
                 Outcome outcome = resolveCancellation(e.cancellationReasons());
@@ -62,6 +52,25 @@ final class IdempotentWrite {
                 return outcome;
             }
         }
+    }
+
+    /** Resends one token while the idempotency item is unchanged. */
+    private void sendTransaction(List<TransactWriteItem> items) throws DeadlineException {
+        Map<Map<String, AttributeValue>, String> tokenByKeyItem = new HashMap<>();
+        loop.sendRequest((client, timeout) -> {
+            Map<String, AttributeValue> commit = keyItem.encodeCommit();
+            String token = tokenByKeyItem.computeIfAbsent(
+                    commit, unused -> UUID.randomUUID().toString());
+            List<TransactWriteItem> allItems = new ArrayList<>(items);
+            allItems.add(TransactWriteItem.builder()
+                    .put(put -> put.tableName(tableName)
+                            .item(commit)
+                            .conditionExpression(IdempotencyItem.ABSENCE_CONDITION)
+                            .returnValuesOnConditionCheckFailure(ReturnValuesOnConditionCheckFailure.ALL_OLD))
+                    .build());
+            return client.transactWriteItems(request ->
+                    request.transactItems(allItems).clientRequestToken(token).overrideConfiguration(timeout));
+        });
     }
 
     /** Returns null if the transaction must run again. The last reason is the idempotency item's. */
@@ -94,11 +103,10 @@ final class IdempotentWrite {
     /** Inserts the decline, unless the key has an outcome, and returns the key's outcome. */
     private @Nullable Outcome recordDecline(List<CancellationReason> reasons, boolean includesItems)
             throws DeadlineException {
-        Map<String, AttributeValue> decline = keyItem.encodeDecline(reasons, includesItems);
         while (true) {
             try {
                 loop.sendRequest((client, timeout) -> client.putItem(request -> request.tableName(tableName)
-                        .item(decline)
+                        .item(keyItem.encodeDecline(reasons, includesItems))
                         .conditionExpression(IdempotencyItem.ABSENCE_CONDITION)
                         .overrideConfiguration(timeout)));
                 return new Outcome.Declined(reasons);

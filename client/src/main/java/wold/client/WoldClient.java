@@ -1,7 +1,6 @@
 package wold.client;
 
 import java.net.URI;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
@@ -29,10 +28,10 @@ public final class WoldClient implements AutoCloseable {
     public static final String EXPIRY_ATTRIBUTE = "expires_at";
 
     private static final int MAX_CALLER_ITEMS = 99;
-    private static final Duration MIN_KEY_RETENTION = Duration.ofMinutes(10);
 
     private final Endpoints endpoints;
     private final Settings settings;
+    private final ClusterClock clock;
 
     /**
      * Where and how a client sends its requests.
@@ -49,7 +48,12 @@ public final class WoldClient implements AutoCloseable {
     }
 
     WoldClient(Settings settings, Function<URI, DynamoDbClient> clientFactory) {
+        this(settings, new ClusterClock(), clientFactory);
+    }
+
+    private WoldClient(Settings settings, ClusterClock clock, Function<URI, DynamoDbClient> clientFactory) {
         this.settings = settings;
+        this.clock = clock;
         endpoints = new Endpoints(settings.endpointsBySite(), clientFactory);
     }
 
@@ -60,12 +64,14 @@ public final class WoldClient implements AutoCloseable {
      *     each endpoint. Its endpoint and retry strategy are replaced.
      */
     public static WoldClient create(Settings settings, Supplier<DynamoDbClientBuilder> builderFactory) {
-        return new WoldClient(settings, uri -> {
+        var clock = new ClusterClock();
+        return new WoldClient(settings, clock, uri -> {
             DynamoDbClientBuilder builder = builderFactory.get();
             return builder.endpointOverride(uri)
                     .overrideConfiguration(builder.overrideConfiguration().toBuilder()
                             .retryStrategy(AwsRetryStrategy.doNotRetry())
                             .addExecutionInterceptor(new TruncationCheck())
+                            .addExecutionInterceptor(clock)
                             .build())
                     .build();
         });
@@ -93,21 +99,20 @@ public final class WoldClient implements AutoCloseable {
      * such as an invalid request, are thrown as the SDK's exceptions.
      *
      * @param keyExpiry when the idempotency item may be deleted, after which the key could apply again. It is
-     *     raised to ten minutes after the deadline of this call.
+     *     raised to at least ten minutes after the deadline of this call, by the nodes' wall clocks.
      */
     public Outcome writeTransaction(String idempotencyKey, List<TransactWriteItem> items, @Nullable Instant keyExpiry) {
         if (idempotencyKey.isEmpty() || items.isEmpty() || items.size() > MAX_CALLER_ITEMS) {
             throw new IllegalArgumentException("expected a non-empty idempotencyKey and 1 to %d items, got '%s' and %d"
                     .formatted(MAX_CALLER_ITEMS, idempotencyKey, items.size()));
         }
-        Instant minExpiry = Instant.now()
-                .plus(MIN_KEY_RETENTION)
-                .plusMillis(settings.policy().deadlineMillis());
         var keyItem = new IdempotencyItem(
                 idempotencyKey,
                 Digests.digestItems(items),
                 items.size(),
-                keyExpiry != null && keyExpiry.isBefore(minExpiry) ? minExpiry : keyExpiry);
+                keyExpiry == null
+                        ? null
+                        : new KeyExpiry(keyExpiry, clock, settings.policy().deadlineMillis()));
         try {
             return new IdempotentWrite(
                             new RetryLoop(endpoints, settings.policy()), settings.idempotencyTable(), keyItem)
