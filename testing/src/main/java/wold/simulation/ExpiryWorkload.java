@@ -40,12 +40,25 @@ final class ExpiryWorkload implements HttpWorkload {
         for (int index = 0; index < CLIENT_COUNT; index++) {
             putNextItem();
         }
-        scheduler.scheduleTask(scheduler.random.nextLong(SECOND, 8 * SECOND), this::disableExpiry);
+        scheduler.scheduleTask(scheduler.random.nextLong(SECOND, 8 * SECOND), () -> {
+            if (isActive) {
+                disableExpiry();
+            }
+        });
     }
 
     @Override
     public void stopClients() {
         isActive = false;
+    }
+
+    @Override
+    public void stopBackgroundWork() {
+        if (!isDisabled) {
+            disableExpiry();
+            scheduler.runUntil(
+                    SimulatedCluster.LIVENESS_TIMEOUT_NANOS, this::isIdle, () -> "UpdateTimeToLive has no outcome");
+        }
     }
 
     @Override
@@ -71,16 +84,14 @@ final class ExpiryWorkload implements HttpWorkload {
     }
 
     private void disableExpiry() {
-        if (isActive) {
-            runningClientCount++;
-            String body = "{'TableName':'%s','TimeToLiveSpecification':{'Enabled':false,'AttributeName':'expiry'}}"
-                    .formatted(TABLE_NAME);
-            client.repeatCall("UpdateTimeToLive", body, reply -> {
-                SimulatedHttpClient.checkSuccess(reply, body);
-                isDisabled = true;
-                putNextItem();
-            });
-        }
+        runningClientCount++;
+        String body = "{'TableName':'%s','TimeToLiveSpecification':{'Enabled':false,'AttributeName':'expiry'}}"
+                .formatted(TABLE_NAME);
+        client.repeatCall("UpdateTimeToLive", body, reply -> {
+            SimulatedHttpClient.checkSuccess(reply, body);
+            isDisabled = true;
+            putNextItem();
+        });
     }
 
     private void putNextItem() {

@@ -9,6 +9,9 @@ interface HttpWorkload {
 
     void stopClients();
 
+    /** Ends the requests that the nodes themselves send for this workload's table. Requires {@link #isIdle}. */
+    default void stopBackgroundWork() {}
+
     /** Requires that no fault is active, and that no request waits in a socket. */
     void auditTable();
 

@@ -103,6 +103,7 @@ final class SeedRunner {
                 LIVENESS_TIMEOUT_NANOS,
                 () -> httpWorkloads.stream().allMatch(HttpWorkload::isIdle),
                 () -> "an HTTP call has no outcome");
+        httpWorkloads.forEach(HttpWorkload::stopBackgroundWork);
         simulation.auditCluster();
         httpWorkloads.forEach(HttpWorkload::auditTable);
         if (cluster.settings.hasShortTokenWindow() && scheduler.drawChance(0.2)) {
