@@ -9,3 +9,5 @@
 **Fix.** A file with a bad block is deleted and written again, like one that fails its checksum. `state/owner` still binds the directory to the node and the founders.
 
 **Test.** `ClusterIdFileTest.continuesStartWithUnreadableFile`, seen failing without the fix.
+
+**Cost.** None in normal operation. Such a start writes one file again.

@@ -9,3 +9,5 @@
 **Fix.** `NodeFactory.openNode` checks it first. A port that is in use and an edited secret are still reported only after the directory is open.
 
 **Test.** `DescriptorLimitTest.checksTheLimitBeforeOpeningTheDataDirectory` starts a node process. It was seen failing without the fix.
+
+**Cost.** None; the same check runs earlier.

@@ -8,3 +8,5 @@
 the operator forgets to unset it.
 
 **Test.** None. The procedure was not run, because the test machine does not run systemd.
+
+**Cost.** None.

@@ -10,3 +10,5 @@
 metadata group also pings it, and a gateway pings the first hops to a sample of the leaders.
 
 **Test.** `ReadinessTest.idleNodesGetClusterTimeAfterALateFounding`, seen failing with both disabled.
+
+**Cost.** The pings of those two fixes, which were not measured separately.

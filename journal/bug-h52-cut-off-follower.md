@@ -11,3 +11,5 @@
 **Test.** `CutOffFollowerTest`, seen failing without the fix. The script passes with both triggers.
 
 **Limit.** Those followers stay behind until the link returns, so their nodes fail `/ready` although they serve.
+
+**Cost.** A check of the shard's nodes for each request that finds a local replica without a leader. It was not measured separately.

@@ -9,3 +9,5 @@
 **Fix.** Only a failed checksum or a bad block counts as damage. Any other error ends the start, as for the other files.
 
 **Test.** `RevokedKeyTest.refusesToStartAfterDeviceErrorInAMapFile`, seen failing without the fix.
+
+**Cost.** A transient device error in a map file now ends the start, and the supervisor must repeat it.

@@ -61,26 +61,29 @@ class SnapshotTest {
         scenario.finishScenario();
     }
 
-    @Test
-    void excludesATransactionWithOneVoteAfterTheCutAndItsSuccessor() {
-        cutOtherShardsBeforeTheNextVotes();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesATransactionWithOneVoteAfterTheCutAndItsSuccessor(boolean beginsBeforeCut) {
+        scheduleCut(beginsBeforeCut);
         scenario.commitWrite(SITE_B, second);
         scenario.scheduler.runFor(SECOND);
         scenario.commitWrite(SITE_B, scenario.createPlainWrite(uncutKey));
         assertSnapshotHolds(first);
     }
 
-    @Test
-    void excludesATransactionThatANewCoordinatorDecides() {
-        cutOtherShardsBeforeTheNextVotes();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesATransactionThatANewCoordinatorDecides(boolean beginsBeforeCut) {
+        scheduleCut(beginsBeforeCut);
         scenario.sendUntilFault(SITE_A, second, "coordinator.afterVotesDurable", Scenario::killMachine);
         scenario.assertApplied(uncutKey, first, second);
         assertSnapshotHolds(first);
     }
 
-    @Test
-    void excludesATransactionThatANewCoordinatorFinalizes() {
-        cutOtherShardsBeforeTheNextVotes();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesATransactionThatANewCoordinatorFinalizes(boolean beginsBeforeCut) {
+        scheduleCut(beginsBeforeCut);
         Runnable passResolves = scenario.dropMessages(RESOLVE);
         scenario.commitWrite(SITE_A, second);
         scenario.scheduler.runFor(SECOND);
@@ -90,21 +93,23 @@ class SnapshotTest {
         assertSnapshotHolds(first);
     }
 
-    @Test
-    void excludesATransactionThatAConditionalCommitInstalls() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesATransactionThatAConditionalCommitInstalls(boolean beginsBeforeCut) {
         makeUncutKeyHot();
-        cutOtherShardsBeforeTheNextVotes();
+        scheduleCut(beginsBeforeCut);
         scenario.sendUntilFault(
                 SITE_A, second, "coordinator.afterConditionalCommit", _ -> scenario.dropMessages(RESOLVE));
         scenario.assertApplied(uncutKey, first, second);
         assertSnapshotHolds(first);
     }
 
-    @Test
-    void excludesATransactionThatALastAgentInstalls() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excludesATransactionThatALastAgentInstalls(boolean beginsBeforeCut) {
         String hotKey = scenario.createHotKey(scenario.createPipelinedTable(), UNCUT_SHARD);
         Write transaction = scenario.createTransaction(cutKey, hotKey);
-        cutOtherShardsBeforeTheNextVotes();
+        scheduleCut(beginsBeforeCut);
         scenario.sendUntilFault(SITE_A, transaction, "participant.afterFinalInstall", _ -> {});
         scenario.assertApplied(hotKey, transaction);
         assertSnapshotHolds(first);
@@ -345,6 +350,14 @@ class SnapshotTest {
             scenario.startWrite(SITE_A, scenario.createTransaction(List.of(check)), _ -> {});
         }
         scenario.scheduler.runFor(SECOND);
+    }
+
+    private void scheduleCut(boolean beginsBeforeCut) {
+        if (beginsBeforeCut) {
+            cutOtherShardsBeforeTheNextVotes();
+        } else {
+            cutOtherShards();
+        }
     }
 
     /** The next attempt begins before the snapshot, so only its vote on {@link #CUT_SHARD} has the epoch. */
