@@ -1,5 +1,7 @@
 package wold.item;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,7 @@ public record TableDefinition(
         return STAGING_NAME.matcher(name).matches();
     }
 
-    public TableDefinition withPublishedName(String newName, RestorePoint restorePoint) {
+    public TableDefinition withPublishedName(String newName) {
         return new TableDefinition(
                 id,
                 newName,
@@ -61,7 +63,7 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 deleting,
                 conflictMode,
-                new TableHistory(0, 0, 0, true, restorePoint));
+                new TableHistory(0, 0, 0, true, RestorePoint.NONE));
     }
 
     public TableDefinition withHistory(TableHistory newHistory) {
@@ -80,7 +82,13 @@ public record TableDefinition(
 
     /** Returns the id by which the ledger identifies this table's plain writes. */
     public int getOriginalId() {
-        return history.restorePoint().isPresent() ? history.restorePoint().originalTableId() : id;
+        int originalId = history.restorePoint().originalTableId();
+        return originalId == 0 ? id : originalId;
+    }
+
+    /** Returns the TableId of the API, which also differs between the tables of two clusters. */
+    public UUID computeUuid() {
+        return UUID.nameUUIDFromBytes((id + "/" + creationMillis).getBytes(StandardCharsets.UTF_8));
     }
 
     public TableDefinition withState(int newId, boolean isDeleting) {

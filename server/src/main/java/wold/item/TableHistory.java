@@ -39,14 +39,7 @@ public record TableHistory(
     }
 
     /** Records that the table gets its name at {@code clusterMillis}. */
-    public TableHistory withActivation(long clusterMillis, long signedSeconds, int nextTableId) {
-        return new TableHistory(
-                clusterMillis,
-                Math.max(0, signedSeconds),
-                settingsVersion,
-                restored,
-                restorePoint.isPresent()
-                        ? new RestorePoint(restorePoint.originalTableId(), restorePoint.epoch(), nextTableId)
-                        : restorePoint);
+    public TableHistory withActivation(long clusterMillis, long signedSeconds, RestorePoint newRestorePoint) {
+        return new TableHistory(clusterMillis, Math.max(0, signedSeconds), settingsVersion, restored, newRestorePoint);
     }
 }

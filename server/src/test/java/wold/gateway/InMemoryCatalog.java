@@ -1,6 +1,7 @@
 package wold.gateway;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -8,6 +9,7 @@ import java.util.function.UnaryOperator;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
 import wold.placement.catalog.Catalog;
+import wold.placement.catalog.TablePublication;
 import wold.placement.map.AccessKey;
 import wold.placement.map.MapStatus;
 import wold.placement.map.Requester;
@@ -46,8 +48,8 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public long getClusterId() {
-        return 1;
+    public int getDeletionCount() {
+        return 0;
     }
 
     @Override
@@ -132,10 +134,9 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public void publishTables(
-            Map<String, UnaryOperator<TableDefinition>> changeByStagingName, Consumer<MapStatus> callback) {
-        changeByStagingName.forEach((name, change) -> {
-            TableDefinition table = change.apply(storedTables.remove(name));
+    public void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback) {
+        publications.forEach(publication -> {
+            TableDefinition table = publication.applyTo(storedTables.remove(publication.stagingName()));
             storedTables.put(table.name(), table);
         });
         finish(MapStatus.OK, callback);

@@ -2,6 +2,7 @@ package wold.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.item.RestorePoint;
@@ -11,22 +12,43 @@ class RecordOriginTest {
     @ValueSource(ints = {0, 1 << 22, 15 << 22})
     void recognizesRevertedWriteInEachGeneration(int firstId) {
         RecordOrigin origin =
-                RecordOrigin.createOrigin(0, firstId + 2).withEpoch(firstId + 1).withEpoch(firstId + 5);
+                RecordOrigin.createOrigin(0, 2).withEpoch(firstId + 1).withEpoch(firstId + 5);
 
-        assertThat(origin.isRevertedBy(new RestorePoint(2, firstId + 5, firstId + 3)))
+        assertThat(origin.mayBeRevertedBy(new RestorePoint(2, 3, 0, firstId + 5), 3))
                 .isTrue();
-        assertThat(origin.isRevertedBy(new RestorePoint(2, firstId + 6, firstId + 3)))
+        assertThat(origin.mayBeRevertedBy(new RestorePoint(2, 3, 0, firstId + 6), 3))
                 .isFalse();
-        assertThat(origin.isRevertedBy(new RestorePoint(2, firstId + 5, firstId + 2)))
+        assertThat(origin.mayBeRevertedBy(new RestorePoint(2, 2, 0, firstId + 5), 3))
                 .isFalse();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1 << 19, 16 << 22, 511 << 22})
-    void revertsNoPresentWriteAfterSaturation(int id) {
-        assertThat(RecordOrigin.createOrigin(0, 0).withEpoch(id).isRevertedBy(new RestorePoint(2, id + 1, id)))
+    void confirmsNoRevertedWriteAfterSaturation(int epoch) {
+        var restorePoint = new RestorePoint(2, 1, 0, epoch);
+        assertThat(RecordOrigin.createOrigin(0, 0).withEpoch(epoch).mayBeRevertedBy(restorePoint, 1))
+                .isTrue();
+        assertThat(RecordOrigin.createOrigin(0, 1).withEpoch(epoch).mayBeRevertedBy(restorePoint, 1))
                 .isFalse();
-        assertThat(RecordOrigin.createOrigin(0, id).withEpoch(id).isRevertedBy(new RestorePoint(2, 1, id)))
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 1 << 21, 1 << 22, (1 << 22) + 1, 1 << 30})
+    void ordersDeletionCountsBeyondItsField(int count) {
+        RecordOrigin origin = RecordOrigin.createOrigin(0, count - 1).withEpoch(1);
+        assertThat(origin.mayBeRevertedBy(new RestorePoint(2, count, 0, 1), count + 9))
+                .isTrue();
+        assertThat(origin.mayBeRevertedBy(new RestorePoint(2, count - 1, 0, 1), count + 9))
+                .isFalse();
+        assertThat(origin.mayBeRevertedBy(new RestorePoint(2, 1, 0, 1), count - 2))
+                .isFalse();
+    }
+
+    @Test
+    void confirmsNoWriteOfAnEarlierReleaseToAReplacedTable() {
+        assertThat(RecordOrigin.UNKNOWN.mayBeRevertedBy(new RestorePoint(2, 1, 0, 5), 1))
+                .isTrue();
+        assertThat(RecordOrigin.UNKNOWN.mayBeRevertedBy(new RestorePoint(2, 0, 0, 0), 1))
                 .isFalse();
     }
 }

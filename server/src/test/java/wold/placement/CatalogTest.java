@@ -9,13 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import wold.item.ConflictMode;
-import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.placement.catalog.Catalog;
+import wold.placement.catalog.TablePublication;
 import wold.placement.map.AccessKey;
 import wold.placement.map.ClusterMap;
 import wold.placement.map.MapStatus;
@@ -51,9 +50,10 @@ class CatalogTest {
     void publishesAllStagingTablesOrNone() {
         List.of("first.staging", "second.staging", "second").forEach(this::createTable);
         int firstId = catalog.getTable("first.staging").id();
-        Map<String, UnaryOperator<TableDefinition>> changes = new TreeMap<>();
-        changes.put("first.staging", table -> table.withPublishedName("first", RestorePoint.NONE));
-        changes.put("second.staging", table -> table.withPublishedName("second", RestorePoint.NONE));
+        List<TablePublication> changes = Stream.of("first", "second")
+                .map(name -> new TablePublication(
+                        name + ".staging", null, name, false, null, ConflictMode.EXCLUSIVE, null, 0))
+                .toList();
         assertThat(cluster.awaitStatus(callback -> catalog.publishTables(changes, callback)))
                 .isEqualTo(MapStatus.ALREADY_EXISTS);
         assertThat(catalog.getTable("first")).isNull();

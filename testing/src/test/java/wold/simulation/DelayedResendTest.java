@@ -72,7 +72,7 @@ class DelayedResendTest {
     void replaysACommitToADelayedResendAfterALateCancellation() {
         sendFirstWrites(0);
         scenario.scheduler.runFor(650 * SECOND);
-        api.resendContext = new ResendContext(START_SECONDS + 650, 0, List.of());
+        api.resendContext = new ResendContext(START_SECONDS + 650, 0);
         api.sendSuccessfulRequest("CancelTransaction", "{'ClientRequestToken':'token'}");
         sendWrites(660, 599, 0);
         assertWriteCounts(1);
@@ -120,7 +120,7 @@ class DelayedResendTest {
 
     private void sendWrites(int arrivalSeconds, int signedSeconds, int delayMillis) {
         scenario.scheduler.runFor(startNanos + arrivalSeconds * SECOND - scenario.scheduler.getNanos());
-        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, delayMillis, List.of());
+        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, delayMillis);
         api.invocationId = "call";
         api.sendSuccessfulRequest("UpdateItem", UPDATE.formatted("plain"));
         api.sendSuccessfulRequest(

@@ -3,7 +3,6 @@ package wold.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.SECOND;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,7 +156,7 @@ class DelayedTableRequestTest {
     }
 
     private void signRequests(long signedSeconds, String invocationId) {
-        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, 0, List.of());
+        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, 0);
         api.invocationId = invocationId;
     }
 

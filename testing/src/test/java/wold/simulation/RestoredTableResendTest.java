@@ -2,12 +2,15 @@ package wold.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
+import wold.item.TableDefinition;
 import wold.transaction.snapshot.SnapshotResult;
 
 /** Resends to the cluster in which the table {@code accounts} was backed up, deleted and restored. */
@@ -17,10 +20,13 @@ class RestoredTableResendTest {
     private static final String UPDATE =
             "{" + KEY + ",'UpdateExpression':'ADD n :n','ExpressionAttributeValues':{':n':{'N':'1'}}}";
 
-    private record Backup(int epoch, String lineageId, int writeCount) {}
+    private static final String UNKNOWN = "InternalServerError";
+
+    private record Backup(int epoch, String tableId, int writeCount) {}
 
     private final Scenario scenario = new Scenario();
     private final SimulatedApi api = new SimulatedApi(scenario.cluster);
+    private int increment = 1;
 
     @BeforeEach
     void createTables() {
@@ -30,74 +36,115 @@ class RestoredTableResendTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"UpdateItem", "TransactWriteItems"})
-    void leavesEachResentWriteInTheRestoredTableOnce(String operation) {
-        sendWrite(operation, "first");
-        Backup earlier = createBackup();
-        sendWrite(operation, "second");
-        Backup later = createBackup();
+    void confirmsOnlyTheWritesThatTheRestoredTableHas(String operation) {
+        assertThat(sendWrite(operation, "first")).isEmpty();
+        Backup backup = createBackup();
+        assertThat(sendWrite(operation, "second")).isEmpty();
+        restoreBackup(backup);
 
-        restoreBackup(earlier);
-        assertThat(sendWrite(operation, "first")).as("a write of the backup").isEqualTo(1);
-        assertThat(sendWrite(operation, "second")).as("a reverted write").isEqualTo(2);
-        assertThat(sendWrite(operation, "second")).as("its next resend").isEqualTo(2);
-        assertThat(sendWrite(operation, "third")).isEqualTo(3);
-        assertThat(sendWrite(operation, "third"))
-                .as("a write after the restore")
-                .isEqualTo(3);
-
-        restoreBackup(createBackup());
-        assertThat(sendWrite(operation, "first")).isEqualTo(3);
-        assertThat(sendWrite(operation, "second")).isEqualTo(3);
-        assertThat(sendWrite(operation, "third")).isEqualTo(3);
-
-        restoreBackup(later);
-        assertThat(sendWrite(operation, "second"))
-                .as("its first execution is in this backup")
-                .isEqualTo(2);
-        assertThat(sendWrite(operation, "third")).isEqualTo(3);
+        assertThat(sendWrite(operation, "first")).isEmpty();
+        assertThat(sendWrite(operation, "second")).isEqualTo(UNKNOWN);
+        assertThat(readWriteCount("accounts")).isOne();
+        assertThat(sendWrite(operation, "third")).isEmpty();
+        assertThat(sendWrite(operation, "third")).isEmpty();
+        assertThat(readWriteCount("accounts")).isEqualTo(2);
     }
 
-    @Test
-    void appliesAPlainWriteOnceAfterEachRestoreThatRevertsIt() {
-        Backup backup = createBackup();
-        sendWrite("UpdateItem", "call");
-        for (int restoreCount = 0; restoreCount < 3; restoreCount++) {
-            restoreBackup(backup);
-            assertThat(sendWrite("UpdateItem", "call")).isOne();
-            assertThat(sendWrite("UpdateItem", "call")).isOne();
+    /** Each write adds 1 to its own decimal digit of the item. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void neitherRepeatsNorMisreportsAWriteInARandomSequenceOfRestores(int seed) {
+        var random = new Random(seed);
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("copy"));
+        List<Backup> backups = new ArrayList<>(List.of(createBackup()));
+        for (int writeCount = 1; writeCount <= 8; writeCount++) {
+            for (int index = 0; index < writeCount; index++) {
+                increment = (int) Math.pow(10, index);
+                String errorType =
+                        sendWrite((index + seed) % 2 == 0 ? "UpdateItem" : "TransactWriteItems", "id" + index);
+                int applicationCount = readWriteCount("accounts") / increment % 10;
+                assertThat(errorType).isIn(index == writeCount - 1 ? List.of("") : List.of("", UNKNOWN));
+                assertThat(applicationCount)
+                        .as("index=%d of writeCount=%d", index, writeCount)
+                        .isBetween(errorType.isEmpty() ? 1 : 0, 1);
+            }
+            backups.add(createBackup());
+            do {
+                String tableName = random.nextInt(3) == 0 ? "copy" : "accounts";
+                restoreBackup(backups.get(random.nextInt(backups.size())), tableName);
+                backups.add(createBackup(tableName));
+            } while (random.nextBoolean());
         }
     }
 
-    @Test
-    void replaysTheEvaluationOfAPlainWriteThatTheRestoredBackupReflects() {
-        Backup earlier = createBackup();
-        assertThat(sendConditionalUpdate()).isEmpty();
-        Backup later = createBackup();
-        // The restore creates the item, so the condition fails.
-        restoreBackup(earlier);
-        assertThat(sendConditionalUpdate()).isEqualTo("ConditionalCheckFailedException");
-
-        restoreBackup(createBackup());
-        assertThat(sendConditionalUpdate()).isEqualTo("ConditionalCheckFailedException");
-
-        restoreBackup(earlier);
-        api.sendSuccessfulRequest("DeleteItem", "{" + KEY.formatted("accounts") + "}");
-        assertThat(sendConditionalUpdate()).isEqualTo("ConditionalCheckFailedException");
-
-        restoreBackup(later);
-        assertThat(sendConditionalUpdate()).isEmpty();
+    @ParameterizedTest
+    @ValueSource(strings = {"renamed", "recreated", "unidentified"})
+    void appliesAPlainWriteOnceIfTheBackupIsNotOfTheLastDeletedTable(String variant) {
+        sendWrite("UpdateItem", "call");
+        Backup backup = createBackup();
+        switch (variant) {
+            case "renamed" -> {
+                restoreBackup(backup, "merchants");
+                backup = createBackup("merchants");
+            }
+            case "recreated" -> {
+                api.sendSuccessfulRequest("DeleteTable", "{'TableName':'accounts'}");
+                api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+            }
+            // As a backup of release 0.2.0.
+            default -> backup = new Backup(0, null, backup.writeCount());
+        }
+        restoreBackup(backup);
+        assertThat(sendWrite("UpdateItem", "call")).isIn("", UNKNOWN);
         assertThat(readWriteCount("accounts")).isOne();
     }
 
     @Test
-    void replaysTheSecondEvaluationOfAPlainWriteAfterTheFirstHasExpired() {
+    void neverRejectsTheRetryOfAnAppliedWrite() {
+        Backup earlier = createBackup();
+        assertThat(sendConditionalUpdate()).isEmpty();
+        Backup later = createBackup();
+        // The restore creates the item, so a second evaluation of the condition would fail.
+        restoreBackup(earlier);
+        String revertedResult = sendConditionalUpdate();
+        restoreBackup(later);
+        restoreBackup(createBackup());
+        assertThat(sendConditionalUpdate()).isIn("", UNKNOWN);
+        assertThat(revertedResult).isEqualTo(UNKNOWN);
+        assertThat(readWriteCount("accounts")).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UpdateItem", "TransactWriteItems"})
+    void confirmsNoRevertedWriteThroughAGatewayThatMissedTheDeletion(String operation) {
         Backup backup = createBackup();
-        sendWrite("UpdateItem", "call");
-        scenario.scheduler.runFor(100 * Scheduler.SECOND);
+        sendWrite(operation, "reverted");
+        TableDefinition deleted = scenario.cluster.awaitResult(
+                () -> "the catalog was not read",
+                callback -> scenario.cluster.connectClient(
+                        0,
+                        Scenario.selectSite(Scenario.SITE_A),
+                        loop -> callback.accept(loop.getNodeLoop().getCatalog().getTable("accounts"))));
         restoreBackup(backup);
-        sendWrite("UpdateItem", "call");
-        scenario.scheduler.runFor(590 * Scheduler.SECOND);
-        assertThat(sendWrite("UpdateItem", "call")).isOne();
+        api.staleTables.put("accounts", deleted);
+        assertThat(sendWrite(operation, "reverted")).isEqualTo(UNKNOWN);
+
+        api.staleTables.put("accounts", deleted);
+        assertThat(sendWrite(operation, "new")).isEmpty();
+        assertThat(readWriteCount("accounts")).isOne();
+    }
+
+    @Test
+    void reportsNoRevertedWriteOfABatchAsProcessedOrUnprocessed() {
+        Backup backup = createBackup();
+        String batch = "{'RequestItems':{'accounts':[%1$s],'merchants':[%1$s]}}"
+                .formatted("{'PutRequest':{'Item':{'k':{'S':'b'}}}}");
+        api.invocationId = "batch";
+        api.sendSuccessfulRequest("BatchWriteItem", batch);
+        api.invocationId = null;
+        restoreBackup(backup);
+        api.invocationId = "batch";
+        assertThat(api.sendRequest("BatchWriteItem", batch).toString()).contains(UNKNOWN, "restored");
     }
 
     @Test
@@ -109,17 +156,27 @@ class RestoredTableResendTest {
         assertThat(sendTransaction("token", action).toString()).contains("InternalServerError", "restored");
         assertThat(readWriteCount("accounts")).isZero();
         assertThat(readWriteCount("merchants")).isOne();
+
+        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'merchants'}");
+        assertThat(sendTransaction("token", action).toString()).contains(UNKNOWN, "restored");
     }
 
-    @Test
-    @ExpectedToFail(value = "L8: a ledger record does not name its tables", withExceptions = AssertionError.class)
-    void describesARevertedTransactionAsNotCommitted() {
+    @ParameterizedTest
+    @ValueSource(strings = {"DescribeTransaction", "CancelTransaction"})
+    void describesARevertedTransactionAsNotCommitted(String operation) {
+        sendWrite("TransactWriteItems", "restored");
         Backup backup = createBackup();
-        sendTransaction("token", formatCheck("attribute_not_exists(n)"));
+        sendWrite("TransactWriteItems", "reverted");
         restoreBackup(backup);
-        assertThat(api.sendSuccessfulRequest("DescribeTransaction", "{'ClientRequestToken':'token'}")
+        sendWrite("TransactWriteItems", "later");
+        assertThat(api.sendRequest(operation, "{'ClientRequestToken':'reverted'}")
                         .toString())
-                .doesNotContain("COMMITTED");
+                .contains(UNKNOWN, "restored");
+        for (String token : List.of("restored", "later")) {
+            assertThat(api.sendRequest(operation, "{'ClientRequestToken':'" + token + "'}")
+                            .toString())
+                    .contains("COMMITTED");
+        }
     }
 
     @Test
@@ -133,16 +190,18 @@ class RestoredTableResendTest {
         assertThat(readWriteCount("accounts")).isZero();
     }
 
-    /** Returns the item's write count afterwards. */
-    private int sendWrite(String operation, String id) {
+    /** Returns the error type. */
+    private String sendWrite(String operation, String id) {
         api.invocationId = id;
-        assertThat(
-                        operation.equals("UpdateItem")
-                                ? api.sendRequest(operation, UPDATE.formatted("accounts"))
-                                : sendTransaction(id, formatCheck("attribute_not_exists(n)")))
-                .hasToString("{}");
+        JsonNode response = operation.equals("UpdateItem")
+                ? api.sendRequest(operation, formatUpdate())
+                : sendTransaction(id, formatCheck("attribute_not_exists(n)"));
         api.invocationId = null;
-        return readWriteCount("accounts");
+        return SimulatedApi.getErrorType(response);
+    }
+
+    private String formatUpdate() {
+        return UPDATE.formatted("accounts").replace("'1'", "'" + increment + "'");
     }
 
     /** Returns the error type. */
@@ -164,7 +223,7 @@ class RestoredTableResendTest {
         return api.sendRequest(
                 "TransactWriteItems",
                 "{'ClientRequestToken':'%s','TransactItems':[{'Update':%s},%s]}"
-                        .formatted(token, UPDATE.formatted("accounts"), secondAction));
+                        .formatted(token, formatUpdate(), secondAction));
     }
 
     private int readWriteCount(String tableName) {
@@ -174,6 +233,10 @@ class RestoredTableResendTest {
     }
 
     private Backup createBackup() {
+        return createBackup("accounts");
+    }
+
+    private Backup createBackup(String tableName) {
         var token = RecordingClient.computeDigest("snapshot-" + scenario.scheduler.getNanos());
         SnapshotResult result = scenario.cluster.awaitResult(
                 () -> "the snapshot was not created",
@@ -188,22 +251,28 @@ class RestoredTableResendTest {
         scenario.scheduler.runFor(3 * Scheduler.SECOND);
         return new Backup(
                 ((SnapshotResult.Created) result).epoch(),
-                api.sendRequest("DescribeTable", "{'TableName':'accounts'}")
-                        .at("/Table/LineageId")
+                api.sendRequest("DescribeTable", "{'TableName':'" + tableName + "'}")
+                        .at("/Table/TableId")
                         .asString(),
-                readWriteCount("accounts"));
+                readWriteCount(tableName));
     }
 
     private void restoreBackup(Backup backup) {
-        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'accounts'}");
+        restoreBackup(backup, "accounts");
+    }
+
+    private void restoreBackup(Backup backup, String tableName) {
+        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'" + tableName + "'}");
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(STAGING_NAME));
         api.sendSuccessfulRequest(
                 "PutItem",
                 "{'TableName':'%s','Item':{'k':{'S':'a'},'n':{'N':'%d'}}}"
                         .formatted(STAGING_NAME, backup.writeCount()));
+        String source = backup.tableId() == null
+                ? ""
+                : ",'SourceTableId':'%s','Epoch':%d".formatted(backup.tableId(), backup.epoch());
         api.sendSuccessfulRequest(
                 "PublishTables",
-                "{'Tables':[{'TableName':'accounts','StagingTableName':'%s','LineageId':'%s','Epoch':%d}]}"
-                        .formatted(STAGING_NAME, backup.lineageId(), backup.epoch()));
+                "{'Tables':[{'TableName':'%s','StagingTableName':'%s'%s}]}".formatted(tableName, STAGING_NAME, source));
     }
 }

@@ -45,9 +45,8 @@ final class BatchWriteRequest implements Runnable {
     private long resendDeadlineNanos;
     private int resendCount;
     private int resultCount;
+    /** The writes that were refused, and so have no outcome in the ledger. */
     private int refusalCount;
-    /** Whether a write was refused without an outcome in the ledger. */
-    private boolean hasUnrecordedRefusal;
 
     /** A result that the list of unprocessed items cannot express. */
     private @Nullable Result failure;
@@ -142,7 +141,7 @@ final class BatchWriteRequest implements Runnable {
         if (resultCount == refusalCount
                 || resendCount == MAX_RESEND_COUNT
                 || failure != null
-                || hasUnrecordedRefusal
+                || refusalCount > 0
                 || call.getContext().loop().clock().getNanos() >= resendDeadlineNanos) {
             writes.forEach(write -> handleResult(write.entry(), write.result()));
         } else {
@@ -158,12 +157,14 @@ final class BatchWriteRequest implements Runnable {
 
     private void handleResult(Entry entry, Result result) {
         boolean refused = result instanceof Result.Refused || Call.isTableDeleted(result);
-        if (refused || result instanceof Result.Cancelled) {
+        if (result instanceof Result.Refused(Result.Cause cause, var _) && cause == Result.Cause.MAYBE_REVERTED) {
+            // The caller would send an unprocessed item with a new id.
+            failure = result;
+        } else if (refused || result instanceof Result.Cancelled) {
             unprocessedByTable
                     .computeIfAbsent(entry.tableName(), _ -> new ArrayList<>())
                     .add(entry);
             refusalCount += refused ? 1 : 0;
-            hasUnrecordedRefusal |= refused && !Call.isTableDeleted(result);
         } else if (result instanceof Result.Written written) {
             capacity.addUnits(entry.schema(), written.writeUnits());
         } else if (!(failure instanceof Result.Unknown)) {
@@ -176,7 +177,7 @@ final class BatchWriteRequest implements Runnable {
             call.sendResponse(Failures.describeResult(failure));
         } else if (refusalCount == entries.size()) {
             call.handleFailure(result);
-        } else if (hasUnrecordedRefusal && hasInvocationId) {
+        } else if (refusalCount > 0 && hasInvocationId) {
             // Another request of this call, even a copy of its first attempt, may apply the refused write. After an
             // error the SDK resends the same id, whereas its caller would send an unprocessed item with a new one.
             call.sendResponse(PARTLY_REFUSED);

@@ -40,8 +40,8 @@ public final class Failures {
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "it may have waited too long in a paused or starting node");
     private static final Response IN_PROGRESS = ApiError.TRANSACTION_IN_PROGRESS.toResponse(
             "The transaction with the given request token is already in progress. Send the same token again");
-    private static final Response PARTLY_REVERTED = ApiError.INTERNAL.toResponse(
-            "The transaction of this token committed, but some of its tables have since been restored from an earlier backup. Only the other tables have its writes");
+    private static final Response MAYBE_REVERTED = ApiError.INTERNAL.toResponse(
+            "The write of this token or invocation id was applied, but a table has since been restored from a backup that may lack it. It is not applied again; read the items");
     private static final Response MISMATCH = ApiError.PARAMETER_MISMATCH.toResponse(
             "The request uses the same client token or invocation id as a previous, but non-identical request");
 
@@ -67,7 +67,7 @@ public final class Failures {
                     case NO_MAJORITY -> NO_MAJORITY;
                     case TIMEOUT -> TIMEOUT;
                     case STALE, OLD_MAP -> STALE;
-                    case PARTLY_REVERTED -> PARTLY_REVERTED;
+                    case MAYBE_REVERTED -> MAYBE_REVERTED;
                     case TABLE_DELETED -> TABLE_DELETED;
                     case TOO_LARGE -> ApiError.VALIDATION.toResponse(RequestMemory.TRANSACTION_TOO_LARGE);
                 };

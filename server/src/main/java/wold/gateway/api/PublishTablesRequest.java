@@ -1,18 +1,16 @@
 package wold.gateway.api;
 
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
 import wold.item.ConflictMode;
-import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
+import wold.placement.catalog.TablePublication;
 import wold.placement.map.MapStatus;
 
 /** PublishTables, the last step of a restore: it gives staging tables their final names and settings, all or none. */
@@ -21,46 +19,36 @@ final class PublishTablesRequest implements Runnable {
     private static final int MAX_TABLE_COUNT = 100_000;
 
     private final Call call;
-    private final Map<String, UnaryOperator<TableDefinition>> changeByStagingName = new LinkedHashMap<>();
-
-    private record Publication(
-            String stagingName,
-            String name,
-            boolean deletionProtected,
-            @Nullable String timeToLiveAttribute,
-            ConflictMode conflictMode,
-            RestorePoint restorePoint) {
-        TableDefinition applyTo(TableDefinition table) {
-            return table.withPublishedName(name, restorePoint)
-                    .withSettings(deletionProtected, timeToLiveAttribute, conflictMode);
-        }
-    }
+    private final List<TablePublication> publications;
 
     PublishTablesRequest(Call call) {
         this.call = call;
         JsonReader json = call.getJson();
-        List<Publication> publications = null;
+        List<TablePublication> tables = null;
         for (String name; (name = json.nextMember()) != null; ) {
             if (!name.equals("Tables")) {
                 throw json.createUnsupportedError();
             }
-            publications = Parameters.readList(json, MAX_TABLE_COUNT, this::readPublication);
+            tables = Parameters.readList(json, MAX_TABLE_COUNT, PublishTablesRequest::readPublication);
         }
-        for (Publication publication : Parameters.require(publications, "Tables")) {
-            if (changeByStagingName.put(publication.stagingName(), publication::applyTo) != null) {
+        publications = Parameters.require(tables, "Tables");
+        Set<String> stagingNames = new HashSet<>();
+        for (TablePublication publication : publications) {
+            if (!stagingNames.add(publication.stagingName())) {
                 throw new ValidationException("Tables has StagingTableName=" + publication.stagingName() + " twice");
             }
         }
     }
 
-    private Publication readPublication(JsonReader json) {
+    private static TablePublication readPublication(JsonReader json) {
         json.beginObject();
         String stagingName = null;
         String tableName = null;
         boolean deletionProtected = false;
         String timeToLiveAttribute = null;
         ConflictMode conflictMode = ConflictMode.EXCLUSIVE;
-        UUID lineageId = null;
+        UUID stagingTableId = null;
+        UUID sourceTableId = null;
         Integer epoch = null;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
@@ -69,7 +57,8 @@ final class PublishTablesRequest implements Runnable {
                 case "DeletionProtectionEnabled" -> deletionProtected = json.readBoolean();
                 case "TimeToLiveAttributeName" -> timeToLiveAttribute = CreateTableRequest.readAttributeName(json);
                 case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
-                case "LineageId" -> lineageId = parseLineageId(json.readString());
+                case "StagingTableId" -> stagingTableId = parseTableId(name, json.readString());
+                case "SourceTableId" -> sourceTableId = parseTableId(name, json.readString());
                 case "Epoch" -> epoch = json.readInt(1, Integer.MAX_VALUE);
                 default -> throw json.createUnsupportedError();
             }
@@ -82,21 +71,20 @@ final class PublishTablesRequest implements Runnable {
                     "StagingTableName=%s must end with .restoring- and 16 hexadecimal digits, and TableName=%s must not"
                             .formatted(stagingName, tableName));
         }
-        RestorePoint restorePoint = RestorePoint.NONE;
-        if (lineageId != null
-                && lineageId.getMostSignificantBits()
-                        == call.getContext().catalog().getClusterId()) {
-            restorePoint =
-                    new RestorePoint((int) lineageId.getLeastSignificantBits(), Parameters.require(epoch, "Epoch"), 0);
-        }
-        return new Publication(
-                stagingName, tableName, deletionProtected, timeToLiveAttribute, conflictMode, restorePoint);
+        return new TablePublication(
+                stagingName,
+                stagingTableId,
+                tableName,
+                deletionProtected,
+                timeToLiveAttribute,
+                conflictMode,
+                sourceTableId,
+                sourceTableId == null ? 0 : Parameters.require(epoch, "Epoch"));
     }
 
-    /** The halves of the id are those of a cluster and of a table. */
-    private static UUID parseLineageId(String text) {
-        if (!text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){2}-0000-0000[0-7][0-9a-f]{7}")) {
-            throw Violations.createError("LineageId", text, "be the LineageId of a table description");
+    private static UUID parseTableId(String memberName, String text) {
+        if (!text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")) {
+            throw Violations.createError(memberName, text, "be the TableId of a table description");
         }
         return UUID.fromString(text);
     }
@@ -105,7 +93,7 @@ final class PublishTablesRequest implements Runnable {
     public void run() {
         call.getCatalog()
                 .publishTables(
-                        changeByStagingName,
+                        publications,
                         status -> call.sendResponse(
                                 status == MapStatus.OK
                                         ? Response.EMPTY_JSON

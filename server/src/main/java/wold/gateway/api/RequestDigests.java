@@ -11,7 +11,6 @@ import wold.runtime.ByteWriter;
 public final class RequestDigests {
     private static final int TOKEN_DOMAIN = 1;
     private static final int INVOCATION_DOMAIN = 2;
-    private static final int REVERTED_TOKEN_DOMAIN = 3;
     public static final int MAX_TOKEN_CHARS = 36;
 
     private static final int MAX_RETAINED_BYTES = 64 << 10;
@@ -26,15 +25,6 @@ public final class RequestDigests {
                     "ClientRequestToken", token, Violations.formatLengthConstraint(length, 1, MAX_TOKEN_CHARS));
         }
         input.truncate(0).writeByte(TOKEN_DOMAIN).writeBytes(token.getBytes(UTF_8));
-        return Digest.compute(input.getArray(), 0, input.getLength());
-    }
-
-    /** Returns the token under which a transaction runs again after a restore has reverted the commit of {@code token}. */
-    Digest digestRevertedToken(Digest token) {
-        input.truncate(0)
-                .writeByte(REVERTED_TOKEN_DOMAIN)
-                .writeLong(token.high())
-                .writeLong(token.low());
         return Digest.compute(input.getArray(), 0, input.getLength());
     }
 

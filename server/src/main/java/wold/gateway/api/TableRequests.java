@@ -1,11 +1,8 @@
 package wold.gateway.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -184,7 +181,6 @@ final class TableRequests {
 
     static void respondWithTable(Call call, String memberName, TableDefinition table, TableSizes.@Nullable Size size) {
         BigDecimal creationSeconds = BigDecimal.valueOf(table.creationMillis(), 3);
-        UUID tableId = UUID.nameUUIDFromBytes((table.id() + "/" + table.creationMillis()).getBytes(UTF_8));
         call.respondWithObject(json -> {
             json.writeObjectPropertyStart(memberName)
                     .writeStringProperty("TableName", table.name())
@@ -192,13 +188,10 @@ final class TableRequests {
                             "TableArn", Tables.formatArn(call.getContext().region(), table.name()))
                     .writeStringProperty("TableStatus", table.deleting() ? "DELETING" : "ACTIVE")
                     .writeNumberProperty("CreationDateTime", creationSeconds)
-                    .writeStringProperty("TableId", tableId.toString())
+                    .writeStringProperty("TableId", table.computeUuid().toString())
                     .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected())
                     .writeStringProperty("ConflictMode", table.conflictMode().name())
-                    .writeNumberProperty("SettingsVersion", table.history().settingsVersion())
-                    .writeStringProperty(
-                            "LineageId",
-                            new UUID(call.getContext().catalog().getClusterId(), table.getOriginalId()).toString());
+                    .writeNumberProperty("SettingsVersion", table.history().settingsVersion());
             writeKeys(json, table, "KeySchema", "KeyType", key -> key.equals(table.partitionKey()) ? "HASH" : "RANGE");
             writeKeys(
                     json,

@@ -20,7 +20,6 @@ import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
 import wold.placement.catalog.Catalog;
-import wold.placement.map.MapStatus;
 import wold.runtime.ByteWriter;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -33,7 +32,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     private static final int MAX_PAYLOAD_BYTES = 4 << 20;
 
     private final Call call;
-    private @Nullable Digest clientToken;
+    private final @Nullable Digest clientToken;
     private final UnboundAction[] unboundActions;
     private final long[] keyLocators;
 
@@ -211,11 +210,11 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
         } else if (clientToken == null) {
             call.handleCatalogError(rejection.response());
         } else if (rejection.cancellation() != null && call.hasRefreshedCatalog()) {
-            call.getDatabase()
+            call.getDatabase(restorePoints)
                     .rejectTransaction(
                             clientToken, payload, rejection.cancellation().reasons(), this);
         } else {
-            call.getDatabase().writeTransaction(clientToken, payload, List.of(), this);
+            call.getDatabase(restorePoints).writeTransaction(clientToken, payload, List.of(), this);
         }
     }
 
@@ -284,16 +283,9 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
     /** The request is its own callback: after the wait, a lambda would be one more cache miss. */
     @Override
     public void accept(Result result) {
-        if (result instanceof Result.Committed committed && rejection != null && !call.hasRefreshedCatalog()) {
+        if (result instanceof Result.Committed && rejection != null && !call.hasRefreshedCatalog()) {
             // A table that is missing here may just have been restored, without the writes of this commit.
-            Response error = rejection.response();
-            call.getContext().catalog().refresh(status -> {
-                if (status == MapStatus.OK) {
-                    call.handleCatalogError(error);
-                } else {
-                    respondToCommit(committed.writeUnits());
-                }
-            });
+            call.handleCatalogError(rejection.response());
         } else if (result instanceof Result.Committed committed) {
             respondToCommit(committed.writeUnits());
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
@@ -302,11 +294,6 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
             run();
         } else if (result instanceof Result.Absent && rejection != null) {
             call.handleCatalogError(rejection.response());
-        } else if (result instanceof Result.Absent && clientToken != null) {
-            // The reverted commit keeps its record, because a backup that has its writes may be restored next.
-            clientToken = call.getContext().digests().digestRevertedToken(clientToken);
-            run();
-
         } else if (result instanceof Result.Revoked) {
             call.sendResponse(Cancellations.describeRevoked(unboundActions.length));
         } else {

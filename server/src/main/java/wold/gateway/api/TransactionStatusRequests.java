@@ -1,7 +1,11 @@
 package wold.gateway.api;
 
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import wold.item.Digest;
+import wold.item.RestorePoint;
+import wold.transaction.client.Database;
 import wold.transaction.protocol.Result;
 
 /** DescribeTransaction and CancelTransaction. */
@@ -13,12 +17,33 @@ final class TransactionStatusRequests {
 
     static Runnable prepareDescribe(Call call) {
         Digest token = readToken(call);
-        return () -> call.getDatabase().describeTransaction(token, result -> handleResult(call, result));
+        return () -> fetchStatus(call, (database, callback) -> database.describeTransaction(token, callback));
     }
 
     static Runnable prepareCancel(Call call) {
         Digest token = readToken(call);
-        return () -> call.getDatabase().cancelTransaction(token, result -> handleResult(call, result));
+        return () -> fetchStatus(call, (database, callback) -> database.cancelTransaction(token, callback));
+    }
+
+    /** A ledger record does not name its tables, so a commit is checked against the restores of all current tables. */
+    private static void fetchStatus(Call call, BiConsumer<Database, Consumer<Result>> sendRequest) {
+        sendRequest.accept(call.getDatabase(), result -> {
+            if (!(result instanceof Result.Committed)) {
+                handleResult(call, result);
+                return;
+            }
+            call.refreshCatalog(() -> {
+                List<RestorePoint> restorePoints = call.getContext().catalog().getTables().stream()
+                        .map(table -> table.history().restorePoint())
+                        .filter(restorePoint -> restorePoint.deletionNumber() > 0)
+                        .toList();
+                if (restorePoints.isEmpty()) {
+                    handleResult(call, result);
+                } else {
+                    sendRequest.accept(call.getDatabase(restorePoints), checked -> handleResult(call, checked));
+                }
+            });
+        });
     }
 
     private static Digest readToken(Call call) {

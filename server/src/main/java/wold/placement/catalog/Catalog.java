@@ -1,7 +1,7 @@
 package wold.placement.catalog;
 
 import java.util.Collection;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,8 @@ public interface Catalog {
     /** Returns a view whose changes answer UNAUTHORIZED once the requester's key is revoked, and never apply once they are stale. */
     Catalog bindRequester(Requester requester);
 
-    long getClusterId();
+    /** Returns the number of the last table deletion that the cached map has. */
+    int getDeletionCount();
 
     /** Returns the cached map's version. Every later call of a getter sees that version or a newer one. */
     long getVersion();
@@ -56,11 +57,8 @@ public interface Catalog {
     /** Deletes the table, and no other of its name. Its name stays taken, with {@code deleting} set, until every shard rejects its id. */
     void deleteTable(TableDefinition table, Consumer<MapStatus> callback);
 
-    /**
-     * Replaces each staging table with the result of its change, which renames it, in one atomic step. Changes nothing if a
-     * staging table is missing or a new name is taken.
-     */
-    void publishTables(Map<String, UnaryOperator<TableDefinition>> changeByStagingName, Consumer<MapStatus> callback);
+    /** Renames all staging tables in one atomic step. Changes nothing if one is missing or a new name is taken. */
+    void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback);
 
     void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback);
 

@@ -1,7 +1,7 @@
 package wold.placement.catalog;
 
 import java.util.Collection;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +66,8 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public long getClusterId() {
-        return cache.getMap().clusterId();
+    public int getDeletionCount() {
+        return cache.getMap().tableDeletions().count();
     }
 
     @Override
@@ -136,7 +136,9 @@ public final class MapCatalog implements Catalog {
                         : Outcome.acceptIfSmallerThan(
                                 MAX_MAP_BYTES,
                                 map,
-                                map.withTable(stampActivation(definition.withState(map.nextTableId(), false), map))),
+                                map.withTable(stampActivation(
+                                        definition.withState(map.nextTableId(), false),
+                                        map.tableDeletions().createPointForNewTable(definition.name())))),
                 callback);
     }
 
@@ -174,9 +176,8 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public void publishTables(
-            Map<String, UnaryOperator<TableDefinition>> changeByStagingName, Consumer<MapStatus> callback) {
-        activateTables(map -> renameTables(map, changeByStagingName), callback);
+    public void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback) {
+        activateTables(map -> renameTables(map, publications), callback);
     }
 
     /** A request whose stamp precedes a table's activation cannot change it, so the answer waits until stamps have advanced. */
@@ -198,36 +199,26 @@ public final class MapCatalog implements Catalog {
                 });
     }
 
-    private TableDefinition stampActivation(TableDefinition table, ClusterMap map) {
+    private TableDefinition stampActivation(TableDefinition table, RestorePoint restorePoint) {
         return table.withHistory(table.history()
                 .withActivation(
-                        database.getClusterMillis(),
-                        requester == null ? 0 : requester.signedSeconds(),
-                        map.nextTableId()));
+                        database.getClusterMillis(), requester == null ? 0 : requester.signedSeconds(), restorePoint));
     }
 
-    /** A cluster that was founded again with the same id assigns the table ids of its earlier backups again. */
-    private static boolean isOriginalIdFree(ClusterMap map, TableDefinition table) {
-        return table.getOriginalId() < map.nextTableId()
-                && map.tables().values().stream().noneMatch(other -> other.getOriginalId() == table.getOriginalId());
-    }
-
-    private Outcome renameTables(ClusterMap map, Map<String, UnaryOperator<TableDefinition>> changeByName) {
+    private Outcome renameTables(ClusterMap map, List<TablePublication> publications) {
         ClusterMap changed = map;
-        for (var entry : changeByName.entrySet()) {
-            TableDefinition table = map.tables().get(entry.getKey());
-            if (table == null || table.deleting()) {
+        for (TablePublication publication : publications) {
+            TableDefinition table = map.tables().get(publication.stagingName());
+            if (table == null || table.deleting() || !publication.matchesTable(table)) {
                 return new Outcome(map, MapStatus.NOT_FOUND);
             }
-            TableDefinition renamed = entry.getValue().apply(table);
-            if (changed.tables().containsKey(renamed.name())) {
+            if (changed.tables().containsKey(publication.name())) {
                 return new Outcome(map, MapStatus.ALREADY_EXISTS);
             }
-            changed = changed.withoutTable(table.name());
-            if (!isOriginalIdFree(changed, renamed)) {
-                renamed = renamed.withPublishedName(renamed.name(), RestorePoint.NONE);
-            }
-            changed = changed.withTable(stampActivation(renamed, map));
+            RestorePoint restorePoint = map.tableDeletions()
+                    .createPointForRestoredTable(publication.name(), publication.sourceTableId(), publication.epoch());
+            changed = changed.withoutTable(table.name())
+                    .withTable(stampActivation(publication.applyTo(table), restorePoint));
         }
         return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
     }

@@ -49,6 +49,10 @@ public final class TableDropper {
     private static MapChange.Outcome removeTable(ClusterMap map, TableDefinition table) {
         TableDefinition current = map.tables().get(table.name());
         boolean present = current != null && current.id() == table.id();
-        return MapChange.Outcome.accept(present ? map.withoutTable(table.name()) : map);
+        return MapChange.Outcome.accept(
+                present
+                        ? map.withoutTable(table.name())
+                                .withTableDeletions(map.tableDeletions().withDeletion(table))
+                        : map);
     }
 }

@@ -26,7 +26,8 @@ public record ClusterMap(
         SortedMap<String, TableDefinition> tables,
         SortedMap<String, AccessKey> accessKeys,
         InheritedTables inheritedTables,
-        ExecutedCalls executedCalls) {
+        ExecutedCalls executedCalls,
+        TableDeletions tableDeletions) {
 
     public static ClusterMap createFounding(Topology topology, AccessKey initialKey) {
         byte[] description = topology.getNodes().stream()
@@ -44,13 +45,22 @@ public record ClusterMap(
                         noTables,
                         Collections.emptySortedMap(),
                         InheritedTables.NONE,
-                        ExecutedCalls.NONE)
+                        ExecutedCalls.NONE,
+                        TableDeletions.NONE)
                 .withAccessKey(initialKey);
     }
 
     public ClusterMap withVersion(long newVersion) {
         return new ClusterMap(
-                clusterId, newVersion, topology, nextTableId, tables, accessKeys, inheritedTables, executedCalls);
+                clusterId,
+                newVersion,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                tableDeletions);
     }
 
     public ClusterMap withMinNextTableId(int minId) {
@@ -62,12 +72,21 @@ public record ClusterMap(
                 tables,
                 accessKeys,
                 inheritedTables,
-                executedCalls);
+                executedCalls,
+                tableDeletions);
     }
 
     public ClusterMap withTopology(Topology newTopology) {
         return new ClusterMap(
-                clusterId, version, newTopology, nextTableId, tables, accessKeys, inheritedTables, executedCalls);
+                clusterId,
+                version,
+                newTopology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                tableDeletions);
     }
 
     public ClusterMap withTable(TableDefinition table) {
@@ -80,7 +99,8 @@ public record ClusterMap(
                 copyWith(tables, table.name(), table),
                 accessKeys,
                 inheritedTables,
-                executedCalls);
+                executedCalls,
+                tableDeletions);
     }
 
     public ClusterMap withoutTable(String name) {
@@ -92,7 +112,8 @@ public record ClusterMap(
                 copyWithout(tables, name),
                 accessKeys,
                 inheritedTables.withDeleted(tables.get(name)),
-                executedCalls);
+                executedCalls,
+                tableDeletions);
     }
 
     public ClusterMap withAccessKey(AccessKey key) {
@@ -104,7 +125,8 @@ public record ClusterMap(
                 tables,
                 copyWith(accessKeys, key.id(), key),
                 inheritedTables,
-                executedCalls);
+                executedCalls,
+                tableDeletions);
     }
 
     public ClusterMap withoutAccessKey(String id) {
@@ -116,11 +138,34 @@ public record ClusterMap(
                 tables,
                 copyWithout(accessKeys, id),
                 inheritedTables,
-                executedCalls);
+                executedCalls,
+                tableDeletions);
     }
 
     ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
-        return new ClusterMap(clusterId, version, topology, nextTableId, tables, accessKeys, inheritedTables, newCalls);
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                newCalls,
+                tableDeletions);
+    }
+
+    public ClusterMap withTableDeletions(TableDeletions newDeletions) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                newDeletions);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

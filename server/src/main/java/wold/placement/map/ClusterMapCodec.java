@@ -27,7 +27,7 @@ import wold.runtime.DecodingException;
 
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
-    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables} or {@link ExecutedCalls}. */
+    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls} or {@link TableDeletions}. */
     private static final int FORMAT_VERSION = 3;
 
     private static final int REPLICAS_SECTION_INDEX = 3;
@@ -77,9 +77,9 @@ public final class ClusterMapCodec {
                 encodeCatalog(map)));
     }
 
-    /** Returns the encoded size of all sections but that of the replicas, and without the executed calls. */
+    /** Returns the encoded size of all sections but that of the replicas, and without the executed calls and table deletions. */
     static int measureWithoutReplicas(ClusterMap map) {
-        byte[] encoded = encode(map.withExecutedCalls(ExecutedCalls.NONE));
+        byte[] encoded = encode(map.withExecutedCalls(ExecutedCalls.NONE).withTableDeletions(TableDeletions.NONE));
         return encoded.length - MapSections.splitMap(encoded).sections().get(REPLICAS_SECTION_INDEX).length;
     }
 
@@ -118,7 +118,8 @@ public final class ClusterMapCodec {
                 formatVersion < 3
                         ? ExecutedCalls.NONE
                         : new ExecutedCalls(readList(
-                                reader, source -> new ExecutedCalls.Entry(source.readLong(), source.readVarlong()))));
+                                reader, source -> new ExecutedCalls.Entry(source.readLong(), source.readVarlong()))),
+                formatVersion < 3 ? TableDeletions.NONE : TableDeletions.readFrom(reader));
     }
 
     private static ByteWriter encodeCatalog(ClusterMap map) {
@@ -131,6 +132,7 @@ public final class ClusterMapCodec {
                 writer,
                 map.executedCalls().entries(),
                 (target, entry) -> target.writeLong(entry.callId()).writeVarint(entry.signedSeconds()));
+        map.tableDeletions().writeTo(writer);
         return writer;
     }
 

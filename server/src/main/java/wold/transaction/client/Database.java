@@ -42,7 +42,7 @@ public interface Database {
      * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
      * Revoked, Mismatch, InProgress or Unknown. Without operations it only looks the token up, and can answer Absent. A Cancelled
      * with the reason TABLE_DELETED is no outcome: the token can still commit with the keys of a newer table.
-     * If a restore has reverted all writes of the token's commit, it answers Absent, and if only some of them, Refused.
+     * It answers Refused for a commit that a restore may have reverted, and for one whose operations name a deleted table.
      *
      * @param payload identifies the client's actions, and must not depend on the ids or schemas of their tables
      * @param keyLocators one for each operation, which a cancellation keeps in that operation's reason; or none

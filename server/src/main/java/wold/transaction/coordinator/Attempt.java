@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.ledger.RecordOrigin;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
@@ -120,6 +121,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     final int[] operationShards;
     private final long[] keyLocators;
+    private final long originWord;
     private final Consumer<Attempt> check;
     /** The request that started the attempt, until it is answered. */
     @Nullable
@@ -182,6 +184,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         payloadLow = begin.payload().low();
         operationShards = begin.operationShards();
         keyLocators = begin.keyLocators();
+        originWord = begin.origin().word();
         this.startMillis = startMillis;
         voteTimerStartMillis = startMillis;
         this.check = check;
@@ -429,6 +432,11 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     /** Returns whether {@code part} has no vote, and its next Prepare waits for the votes of others. */
     boolean isPrepareWithheld(Part part) {
         return part.awaitsEarlierVote || (lastAgent != null && lastAgent.awaitsFinalPrepare(part));
+    }
+
+    /** Returns the origin of Begin with the highest epoch, because only the ledger record has the final one. */
+    RecordOrigin getOrigin() {
+        return new RecordOrigin(originWord).withEpoch(Integer.MAX_VALUE);
     }
 
     /** Returns the highest snapshot epoch of Begin and the votes held now. Every message that lets a vote install carries it. */

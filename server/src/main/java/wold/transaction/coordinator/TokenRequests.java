@@ -44,7 +44,7 @@ public final class TokenRequests {
             } else if (attempt.isAbandoned()) {
                 startAttempt(leader, caller, submit, attempt.getId());
             } else {
-                coordinator.addCaller(attempt, caller);
+                joinAttempt(attempt, caller, submit.resendContext(), submit.operations());
             }
             return;
         }
@@ -58,16 +58,21 @@ public final class TokenRequests {
             tokens.replyFromEntry(leader, caller, submit.token(), new Result.Mismatch());
             return;
         }
-        long revertedCount = submit.resendContext().countRevertedWrites(entry.origin());
         if (outcome instanceof Outcome.Abandoned(Position abandonedAttempt)) {
             startAttempt(leader, caller, submit, abandonedAttempt);
-        } else if (revertedCount > 0) {
-            boolean isWhollyReverted =
-                    revertedCount == submit.resendContext().restorePoints().size();
-            leader.sendReply(
-                    caller, isWhollyReverted ? new Result.Absent() : new Result.Refused(Result.Cause.PARTLY_REVERTED));
         } else {
-            tokens.replayEntry(leader, caller, submit.token(), entry);
+            tokens.replayEntry(leader, caller, submit.token(), entry, submit.resendContext(), submit.operations());
+        }
+    }
+
+    private void joinAttempt(Attempt attempt, Caller caller, ResendContext context, List<Operation> operations) {
+        Result refusal = attempt.outcome == null || attempt.outcome.isCommitted()
+                ? TailTokens.findReplayRefusal(attempt.leader, attempt.getOrigin(), context, operations)
+                : null;
+        if (refusal == null) {
+            coordinator.addCaller(attempt, caller);
+        } else {
+            attempt.leader.sendReply(caller, refusal);
         }
     }
 
@@ -86,7 +91,7 @@ public final class TokenRequests {
             if (attempt.outcome instanceof Outcome.Final(Result.Cancelled cancelled)) {
                 recordCancellation(leader, caller, token, attempt.getPayload(), cancelled, context);
             } else {
-                coordinator.addCaller(attempt, caller);
+                joinAttempt(attempt, caller, context, List.of());
             }
             return;
         }
@@ -99,7 +104,7 @@ public final class TokenRequests {
         } else if (outcome instanceof Outcome.Final(Result result) && !outcome.isCommitted()) {
             recordCancellation(leader, caller, token, entry.payload(), result, context);
         } else {
-            tokens.replayEntry(leader, caller, token, entry);
+            tokens.replayEntry(leader, caller, token, entry, context, List.of());
         }
     }
 
@@ -164,12 +169,12 @@ public final class TokenRequests {
     private boolean answerIfKnown(ShardLeader leader, Caller caller, Digest token, ResendContext context) {
         Attempt attempt = coordinator.findAttempt(leader, token);
         if (attempt != null && !attempt.isAbandoned()) {
-            coordinator.addCaller(attempt, caller);
+            joinAttempt(attempt, caller, context, List.of());
             return true;
         }
         LedgerEntry entry = tokens.findEntry(leader, token, context);
         if (entry != null && !(decodeInlineOutcome(entry) instanceof Outcome.Abandoned)) {
-            tokens.replayEntry(leader, caller, token, entry);
+            tokens.replayEntry(leader, caller, token, entry, context, List.of());
             return true;
         }
         return false;

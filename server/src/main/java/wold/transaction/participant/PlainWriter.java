@@ -18,7 +18,6 @@ import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
-import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 import wold.transaction.replica.ShardLeader;
@@ -70,14 +69,11 @@ public final class PlainWriter {
         WriteId id = write.requestId();
         Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(write);
         Digest freeKey = null;
-        boolean isReevaluation = false;
         if (id != null) {
-            for (Digest firstKey : id.listLedgerKeys(payload).reversed()) {
-                Digest key = findCurrentKey(leader, write.resendContext(), id, payload, firstKey);
+            for (Digest key : id.listLedgerKeys(payload).reversed()) {
                 LedgerEntry entry = tokens.findEntry(leader, key, write.resendContext());
                 if (entry == null) {
                     freeKey = key;
-                    isReevaluation = !key.equals(firstKey);
                 } else if (id.matchesEntry(payload, entry.payload())) {
                     if (id.isOvertakenBy(payload, entry.payload())) {
                         Digest claimKey = WriteId.getClaimKey(key, payload);
@@ -94,7 +90,7 @@ public final class PlainWriter {
                             return;
                         }
                     }
-                    tokens.replayEntry(leader, caller, key, entry);
+                    tokens.replayEntry(leader, caller, key, entry, write.resendContext(), List.of(operation));
                     return;
                 }
             }
@@ -133,16 +129,11 @@ public final class PlainWriter {
                         services.router.getSiteDelayNanos(caller.nodeId()),
                         () -> resumeWrite(leader, caller, write));
         if (!isWaiting && !refuseWithoutMemory(leader, caller, operation.key().length + effect.getItemBytes())) {
-            appendWrite(leader, caller, write, freeKey, isReevaluation, payload, effect);
+            // A dropped table's rejection is no outcome: the write keeps its ledger key for the next table of that
+            // name.
+            Digest ledgerKey = effect.reason().code() == Reason.Code.TABLE_DELETED ? null : freeKey;
+            appendWrite(leader, caller, write, ledgerKey, payload, effect);
         }
-    }
-
-    private Digest findCurrentKey(
-            ShardLeader leader, ResendContext context, WriteId id, Digest payload, Digest firstKey) {
-        return context.restorePoints().isEmpty()
-                ? firstKey
-                : new EvaluationKeys(id, payload, context, key -> tokens.findEntry(leader, key, context))
-                        .findCurrentKey(firstKey);
     }
 
     public void handleDropTable(ShardLeader leader, Caller caller, int tableId) {
@@ -227,7 +218,6 @@ public final class PlainWriter {
             Caller caller,
             Request.Write write,
             @Nullable Digest ledgerKey,
-            boolean isReevaluation,
             Digest payload,
             TailItems.Effect effect) {
         if (effect.reason().code() == Reason.Code.THROTTLED) {
@@ -251,13 +241,11 @@ public final class PlainWriter {
                 ? leader.appendCommand(new Command.Write(changes), true)
                 : tokens.appendResult(
                         leader,
-                        isReevaluation && change == null ? EvaluationKeys.getRejectionKey(ledgerKey) : ledgerKey,
+                        ledgerKey,
                         payload,
                         result,
                         changes,
-                        write.resendContext()
-                                .createOrigin(
-                                        change == null && !isReevaluation ? 0 : leader.snapshot.getLastCutEpoch()));
+                        write.resendContext().createOrigin(leader.snapshot.getLastCutEpoch()));
         if (change != null && change.isWrite()) {
             items.addWrite(leader, effect, index);
         }

@@ -11,41 +11,51 @@ import wold.runtime.ByteWriter;
  *
  * @param signedSeconds the date of the signature, by the client's clock
  * @param delayMillis by how much the request's time in the network exceeded the transfer timeout, as far as its connection shows
- * @param restorePoints one for each written item; it may be empty if none of their tables was restored
+ * @param deletionCount the table deletions of the catalog that resolved the request's tables, or of a later one
+ * @param restorePoints those that are present among the tables that the request may have written
  */
-public record ResendContext(long signedSeconds, long delayMillis, List<RestorePoint> restorePoints) {
-    public static final ResendContext UNSIGNED = new ResendContext(RecordOrigin.UNSIGNED, 0, List.of());
+public record ResendContext(long signedSeconds, long delayMillis, int deletionCount, List<RestorePoint> restorePoints) {
+    public static final ResendContext UNSIGNED = new ResendContext(RecordOrigin.UNSIGNED, 0);
 
-    public ResendContext withRestorePoints(List<RestorePoint> newRestorePoints) {
+    public ResendContext(long signedSeconds, long delayMillis) {
+        this(signedSeconds, delayMillis, 0, List.of());
+    }
+
+    public ResendContext withRestorePoints(int newDeletionCount, List<RestorePoint> newRestorePoints) {
+        List<RestorePoint> presentPoints = List.of();
         for (RestorePoint restorePoint : newRestorePoints) {
             if (restorePoint.isPresent()) {
-                return new ResendContext(signedSeconds, delayMillis, List.copyOf(newRestorePoints));
+                presentPoints = newRestorePoints.stream()
+                        .filter(RestorePoint::isPresent)
+                        .distinct()
+                        .toList();
+                break;
             }
         }
-        return this;
+        return new ResendContext(signedSeconds, delayMillis, newDeletionCount, presentPoints);
     }
 
     /** Returns the origin for the request's own record. {@code epoch} is its {@link RecordOrigin#getEpoch}. */
     public RecordOrigin createOrigin(int epoch) {
-        int restoreNumber = 0;
-        for (RestorePoint restorePoint : restorePoints) {
-            restoreNumber = Math.max(restoreNumber, restorePoint.sequenceNumber());
-        }
-        return RecordOrigin.createOrigin(signedSeconds, restoreNumber).withEpoch(epoch);
+        return RecordOrigin.createOrigin(signedSeconds, deletionCount).withEpoch(epoch);
     }
 
-    /** Returns how many writes of the record with {@code origin} their restored tables lack. */
-    public long countRevertedWrites(RecordOrigin origin) {
-        return restorePoints.stream().filter(origin::isRevertedBy).count();
+    /** Returns whether a restored table may lack a write of the record with {@code origin}. */
+    public boolean mayBeReverted(RecordOrigin origin) {
+        return !restorePoints.isEmpty()
+                && restorePoints.stream().anyMatch(restorePoint -> origin.mayBeRevertedBy(restorePoint, deletionCount));
     }
 
     void writeTo(ByteWriter writer) {
-        writer.writeLong(signedSeconds).writeVarint(delayMillis);
+        writer.writeLong(signedSeconds).writeVarint(delayMillis).writeVarint(deletionCount);
         FieldCodec.writeList(writer, restorePoints, (target, restorePoint) -> restorePoint.writeTo(target));
     }
 
     static ResendContext readFrom(ByteReader reader) {
         return new ResendContext(
-                reader.readLong(), reader.readVarlong(), FieldCodec.readList(reader, RestorePoint::readFrom));
+                reader.readLong(),
+                reader.readVarlong(),
+                reader.readVarint(),
+                FieldCodec.readList(reader, RestorePoint::readFrom));
     }
 }

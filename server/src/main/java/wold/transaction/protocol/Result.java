@@ -137,8 +137,8 @@ public sealed interface Result {
         TOO_LARGE,
         /** The request is too old for the ledger to prove that it has not applied. */
         STALE,
-        /** The token committed, and a restore has reverted some of its writes. */
-        PARTLY_REVERTED,
+        /** The write has applied, and a restore may have reverted it. */
+        MAYBE_REVERTED,
         /** Between nodes only: the cluster map that authorized the request is older than the shard's fence. */
         OLD_MAP,
         /** A majority of the sites is reachable, but no leader answered the read or accepted the write in time. */

@@ -1,9 +1,11 @@
 package wold.transaction.replica;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
@@ -16,6 +18,7 @@ import wold.transaction.loop.Admission;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
+import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
@@ -77,8 +80,33 @@ public final class TailTokens {
         return index;
     }
 
-    /** Sends the outcome of {@code entry}, which must be final. */
-    public void replayEntry(ShardLeader leader, Caller caller, Digest token, LedgerEntry entry) {
+    /**
+     * Returns the answer that replaces the success of a write with {@code origin}, or null. A request for a dropped table is
+     * from an old catalog, which may lack a restore.
+     */
+    public static @Nullable Result findReplayRefusal(
+            ShardLeader leader, RecordOrigin origin, ResendContext context, List<Operation> operations) {
+        for (Operation operation : operations) {
+            if (leader.isTableDropped(operation.key())) {
+                return new Result.Refused(Result.Cause.TABLE_DELETED);
+            }
+        }
+        return context.mayBeReverted(origin) ? new Result.Refused(Result.Cause.MAYBE_REVERTED) : null;
+    }
+
+    /** Sends the outcome of {@code entry}, which must be final, to a request with {@code context} and {@code operations}. */
+    public void replayEntry(
+            ShardLeader leader,
+            Caller caller,
+            Digest token,
+            LedgerEntry entry,
+            ResendContext context,
+            List<Operation> operations) {
+        Result replayRefusal = findReplayRefusal(leader, entry.origin(), context, operations);
+        UnaryOperator<Result> createReply = result ->
+                replayRefusal != null && (result instanceof Result.Committed || result instanceof Result.Written)
+                        ? replayRefusal
+                        : admission.admitReplay(result);
         if (entry.outcome() != null) {
             // A reply that waits for a commit is charged to the write budget.
             Refusal refusal = entry.outcomeLength() > TokenLedger.MAX_INLINE_BYTES && !isCommitted(leader, token)
@@ -88,12 +116,10 @@ public final class TailTokens {
                     leader,
                     caller,
                     token,
-                    refusal == null
-                            ? admission.admitReplay(decodeResult(entry.outcome()))
-                            : new Result.Refused(refusal));
+                    refusal == null ? createReply.apply(decodeResult(entry.outcome())) : new Result.Refused(refusal));
         } else {
             readSpilledResult(
-                    leader, caller, token, entry, result -> leader.sendReply(caller, admission.admitReplay(result)));
+                    leader, caller, token, entry, result -> leader.sendReply(caller, createReply.apply(result)));
         }
     }
 

@@ -94,7 +94,7 @@ class BackupRestoreTest extends BackupTestBase {
 
         assertThat(runBackup(backup, "--table typed").requireFailure()).contains("is not empty");
         assertThat(runRestore(backup, "").requireFailure()).contains("table typed already exists");
-        runRestore(backup, "--table typed:typed_copy").requireSuccess();
+        runRestore(backup, "--skip-token-wait --table typed:typed_copy").requireSuccess();
         assertThat(new HashSet<>(scanTable("typed_copy")))
                 .isEqualTo(items.stream().map(JsonFiles.MAPPER::readTree).collect(Collectors.toSet()));
         assertThat(client.callCluster("DescribeTable", Map.of("TableName", "typed_copy"))
@@ -112,7 +112,8 @@ class BackupRestoreTest extends BackupTestBase {
         Path backup = directory.resolve("backup");
         String worker = "--table shared --name nightly --workers 2 --worker-index ";
         assertThat(runBackup(backup, worker + 1).requireSuccess()).contains("incomplete");
-        assertThat(runRestore(backup, "--table shared:shared_copy").requireFailure())
+        assertThat(runRestore(backup, "--skip-token-wait --table shared:shared_copy")
+                        .requireFailure())
                 .contains("is incomplete");
         assertThat(backup.resolve("AWSDynamoDB/shared/manifest-summary.json")).doesNotExist();
 
@@ -125,7 +126,7 @@ class BackupRestoreTest extends BackupTestBase {
                     Map.of("TableName", "shared", "Item", Map.of("id", item.get("id"), "rank", Map.of("N", "-1"))));
         }
         assertThat(runBackup(backup, worker + 0).requireSuccess()).contains("is complete");
-        runRestore(backup, "--table shared:shared_copy").requireSuccess();
+        runRestore(backup, "--skip-token-wait --table shared:shared_copy").requireSuccess();
         assertThat(scanTable("shared_copy")).isEqualTo(expectedItems);
     }
 
@@ -134,8 +135,8 @@ class BackupRestoreTest extends BackupTestBase {
         importTable("resumed", createItems(3000));
         Path backup = directory.resolve("backup");
         runBackup(backup, "--table resumed").requireSuccess();
-        Process restore =
-                startRestore(backup, "--table resumed:resumed_copy --concurrency 1 --max-mib-per-second 0.01");
+        Process restore = startRestore(
+                backup, "--skip-token-wait --table resumed:resumed_copy --concurrency 1 --max-mib-per-second 0.01");
         try {
             // Unlike the key of a batch, that of a loaded file ends with the file's index.
             while (restore.isAlive()
@@ -157,7 +158,8 @@ class BackupRestoreTest extends BackupTestBase {
         assertThat(runImport(writeExport("other", List.of()), "--table other:resumed_copy")
                         .requireFailure())
                 .contains("incomplete restore from another backup");
-        assertThat(runRestore(backup, "--table resumed:resumed_copy").requireSuccess())
+        assertThat(runRestore(backup, "--skip-token-wait --table resumed:resumed_copy")
+                        .requireSuccess())
                 .doesNotContain("Loaded 3000 ");
         assertThat(scanTable("resumed_copy")).isEqualTo(scanTable("resumed"));
     }

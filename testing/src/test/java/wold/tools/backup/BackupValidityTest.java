@@ -275,7 +275,21 @@ class BackupValidityTest extends BackupTestBase {
         Files.writeString(
                 manifest,
                 Files.readString(manifest).replaceAll("Time\":\"\\d{4}-\\d\\d-\\d\\d", "Time\":\"2001-01-01"));
-        Process restore = startRestore(input, isReadAsExport ? "--partition-key id:S" : "");
+        assertRestoreWaits(input, isReadAsExport ? "--partition-key id:S" : "", name);
+    }
+
+    @Test
+    void waitsForTokensBeforeRenamingARestoredTable() throws Exception {
+        createTable("original");
+        runBackup(directory.resolve("first"), "--table original").requireSuccess();
+        runRestore(directory.resolve("first"), "--table original:renamed").requireSuccess();
+        runBackup(directory.resolve("second"), "--table renamed").requireSuccess();
+        client.callCluster("DeleteTable", Map.of("TableName", "original"));
+        assertRestoreWaits(directory.resolve("second"), "--table renamed:original", "original");
+    }
+
+    private void assertRestoreWaits(Path input, String options, String name) throws Exception {
+        Process restore = startRestore(input, options);
         try {
             assertThat(restore.inputReader(UTF_8)
                             .lines()
@@ -303,7 +317,8 @@ class BackupValidityTest extends BackupTestBase {
     }
 
     private void assertCopyIsEqual(Path backup, String name) {
-        runRestore(backup, "--table " + name + ":" + name + "_copy").requireSuccess();
+        runRestore(backup, "--table " + name + ":" + name + "_copy --skip-token-wait")
+                .requireSuccess();
         assertThat(Arrays.mismatch(scanItems(name + "_copy"), scanItems(name)))
                 .as("offset of the first difference between the scans")
                 .isEqualTo(-1);

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,52 @@ class RestoreInterruptionTest extends BackupTestBase {
     }
 
     @Test
+    void publishesNoOtherTableWithTheNameOfItsStagingTable() throws Exception {
+        Path export = writeExport("replaced", createItems(300));
+        var replacement = new FutureTask<>(() -> {
+            var retrying = new ClusterClient(client);
+            String name = findStagingName("replaced");
+            TableSchema schema = TableSchema.fetchSchema(retrying, name).orElseThrow();
+            retrying.callOperation("DeleteTable", Map.of("TableName", name));
+            schema.createTable(retrying, name);
+            return name;
+        });
+        Run run = runThroughProxy(export, KEYS, (operation, _) -> {
+            if (operation.equals("PublishTables")) {
+                // A resend also waits for the one replacement.
+                synchronized (replacement) {
+                    replacement.run();
+                }
+            }
+            return Optional.empty();
+        });
+        assertThat(run.requireFailure()).contains(replacement.get() + " was deleted");
+        runImport(export, "").requireSuccess();
+        assertThat(scanTable("replaced")).hasSize(300);
+        assertThat(listTables()).doesNotContain(replacement.get());
+    }
+
+    @Test
+    void publishesNoStagingTableThatHasLostAnItem() throws Exception {
+        Path export = writeExport("damaged", createItems(300));
+        runThroughProxy(export, KEYS, (operation, _) -> InterceptingProxy.refuseIf(operation.equals("PublishTables")))
+                .requireFailure();
+        String stagingName = findStagingName("damaged");
+        client.callCluster("DeleteItem", Map.of("TableName", stagingName, "Key", LAST_KEY));
+        assertThat(runImport(export, "").requireFailure()).contains(stagingName + " has 299 items, expected 300");
+        client.callCluster("DeleteTable", Map.of("TableName", stagingName));
+        runImport(export, "").requireSuccess();
+        assertThat(scanTable("damaged")).hasSize(300);
+    }
+
+    private String findStagingName(String targetName) {
+        return listTables().stream()
+                .filter(name -> RestoreTables.isStagingNameOf(name, targetName))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
     void backupOmitsAnIncompleteTable() throws Exception {
         Path backup = directory.resolve("backup");
         createTable("complete");
@@ -125,7 +172,7 @@ class RestoreInterruptionTest extends BackupTestBase {
         importTable("source" + name, createItems(20));
         Path backup = directory.resolve("backup");
         runBackup(backup, "--table source" + name).requireSuccess();
-        String options = "--table source%1$s:%1$s_a --table source%1$s:%1$s_b".formatted(name);
+        String options = "--skip-token-wait --table source%1$s:%1$s_a --table source%1$s:%1$s_b".formatted(name);
         var callCount = new AtomicInteger();
         runThroughProxy(
                         backup,

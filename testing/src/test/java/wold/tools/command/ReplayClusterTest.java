@@ -267,6 +267,7 @@ class ReplayClusterTest {
         String laterAction =
                 "{'Update':" + update.replace("'a'", "'b'").replace(",'ReturnValues':'UPDATED_NEW'", "") + "}";
         assertThat(sendTransaction("reverted_" + name, laterAction)).isEqualTo("{}");
+        signingMillis += 1_000;
         sendRequest("DeleteTable", "{'TableName':'" + name + "'}").required("TableDescription");
         if (isReadAsExport) {
             runClusterCommand(
@@ -279,12 +280,12 @@ class ReplayClusterTest {
         }
         JsonNode replay = sendRequest("UpdateItem", update, "amz-sdk-invocation-id", name);
         assertThat(replay.requiredAt("/Attributes/n/N").asString()).isEqualTo("1");
-        assertThat(sendTransaction("reverted_" + name, laterAction)).isEqualTo("{}");
+        assertThat(sendTransaction("reverted_" + name, laterAction)).contains("InternalServerError");
         assertThat(sendRequest("GetItem", "{'TableName':'" + name + "','Key':{'id':{'S':'b'}}}")
                         .at("/Item/n/N")
                         .asInt(0))
                 .as("a write from after the snapshot")
-                .isOne();
+                .isZero();
     }
 
     private static void runClusterCommand(String... arguments) {

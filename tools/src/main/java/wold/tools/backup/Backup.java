@@ -145,7 +145,7 @@ final class Backup {
                 earlierTables.stream().collect(Collectors.toMap(TableSchema::formatId, table -> table));
         for (TableSchema table : tables) {
             TableSchema earlier = earlierById.get(table.formatId());
-            if (earlier == null && table.isRestored(cluster)) {
+            if (earlier == null && Objects.equals(table.restored(), true)) {
                 throw new CommandException(
                         "table " + table.name() + " was restored while the snapshot was being created; start again");
             }

@@ -120,7 +120,7 @@ record BackupDirectory(Path path) {
                                     .mapToLong(DataFile::itemCount)
                                     .sum())
                     .put("outputFormat", "DYNAMODB_JSON")
-                    .put("woldLineageId", table.schema().lineageId())
+                    .put("woldTableId", table.schema().tableId())
                     .put("woldEpoch", manifest.epoch());
             JsonFiles.writeFile(getExportDirectory(name).resolve(FILE_LIST_NAME), JsonFiles.encodeLines(table.files()));
             JsonFiles.writeFile(

@@ -73,10 +73,13 @@ final class Restore {
                 task -> task.getFile().verifyChecksum(task.target().export().directory()));
         targets.forEach(target -> target.state().createTables());
         String rate = loadFiles(tasks, throttle);
-        // A resent request names the tables of the backup, so it cannot apply to one with a new name.
-        if (!options.skipsTokenWait && targets.stream().anyMatch(target -> exportByName.containsKey(target.name()))) {
+        // A resent request cannot apply to a table under a name that its items never had.
+        if (!options.skipsTokenWait
+                && targets.stream().anyMatch(target -> target.export().schema().mayHaveHadName(target.name()))) {
             waitForTokenExpiry(startNanos, exports.getFirst().dynamoDbExportTime());
         }
+        var counter = new ItemCounter(cluster, options.concurrency, throttle);
+        targets.forEach(target -> target.state().requireAllItems(counter));
         publishTables(targets);
         return "Loaded " + rate + ". " + finishRestore(targets);
     }
@@ -89,7 +92,7 @@ final class Restore {
                 .map(target -> target.export()
                         .schema()
                         .createPublication(
-                                target.state().getStagingTable().name(),
+                                target.state().getStagingTable(),
                                 target.name(),
                                 target.export().epoch()))
                 .toList();
@@ -103,6 +106,7 @@ final class Restore {
                             "table %s was created during the restore, and is unchanged; delete it and repeat the command, or give up by deleting the tables whose names start with %s"
                                     .formatted(target.name(), RestoreTables.getStateName(target.name())));
                 }
+                target.state().requireStagingTable();
             }
             throw new CommandException("cannot publish " + formatNames(targets) + ": " + response.describeError());
         }

@@ -50,9 +50,8 @@ final class RestoreState {
         // beginning.
         for (int generation = 0; staging == null; generation++) {
             String key = STAGING_KEY_PREFIX + generation;
-            staging = TableSchema.fetchSchema(
-                            cluster, stateTable.getValue(key).orElseGet(() -> createStagingTable(key)))
-                    .orElse(null);
+            String reference = stateTable.getValue(key).orElseGet(() -> createStagingTable(key));
+            staging = fetchStagingTable(reference).orElse(null);
         }
         // Another run may have completed the restore since this one started.
         if (fetchTarget().isPresent()) {
@@ -103,11 +102,48 @@ final class RestoreState {
                 .formatted(tableName, export.schema().name()));
     }
 
-    /** Returns the name of the table to load, which a concurrent run may have created. */
+    /** Throws if the staging table's name now denotes no table, or another one. */
+    void requireStagingTable() {
+        if (fetchStagingTable(formatReference(getStagingTable())).isEmpty()) {
+            throw createDeletedError(getStagingTable().name());
+        }
+    }
+
+    /** Throws unless the staging table has as many items as the export. A batch's marker can outlive its items. */
+    void requireAllItems(ItemCounter counter) {
+        String name = getStagingTable().name();
+        long itemCount = counter.countItems(name);
+        long expectedCount =
+                export.files().stream().mapToLong(DataFile::itemCount).sum();
+        if (itemCount != expectedCount) {
+            requireStagingTable();
+            throw new CommandException(
+                    "staging table %s has %d items, expected %d: `cluster recover` or a client changed it; delete it and repeat the command"
+                            .formatted(name, itemCount, expectedCount));
+        }
+    }
+
+    /** Returns the reference of the table to load, which a concurrent run may have created. */
     private String createStagingTable(String key) {
         String name = RestoreTables.createStagingName(targetName);
         export.schema().createTable(cluster, name);
-        return stateTable.insertValue(key, name);
+        return stateTable.insertValue(
+                key,
+                formatReference(TableSchema.fetchSchema(cluster, name).orElseThrow(() -> createDeletedError(name))));
+    }
+
+    private static String formatReference(TableSchema table) {
+        return table.name() + " " + table.tableId();
+    }
+
+    private Optional<TableSchema> fetchStagingTable(String reference) {
+        return TableSchema.fetchSchema(cluster, reference.split(" ", 2)[0])
+                .filter(table -> formatReference(table).equals(reference));
+    }
+
+    private static CommandException createDeletedError(String stagingName) {
+        return new CommandException("staging table " + stagingName
+                + " was deleted, or another run completed this restore; in the first case, repeat the command");
     }
 
     private void deleteTable(String name) {

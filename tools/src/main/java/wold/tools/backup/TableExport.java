@@ -29,12 +29,12 @@ record TableExport(
         @Nullable Instant dynamoDbExportTime) {
     private static final int MAX_SEARCH_DEPTH = 8;
 
-    /** Only an export that Wold wrote has {@code woldLineageId} and {@code woldEpoch}, since release 0.3.0. */
+    /** Only an export that Wold wrote has {@code woldTableId} and {@code woldEpoch}, since release 0.3.0. */
     private record Summary(
             String tableArn,
             Instant exportTime,
             long itemCount,
-            @JsonSetter(nulls = Nulls.SET) @Nullable String woldLineageId,
+            @JsonSetter(nulls = Nulls.SET) @Nullable String woldTableId,
             @JsonSetter(nulls = Nulls.SET) @Nullable Integer woldEpoch) {}
 
     /** {@code keys} come from the command line: a DynamoDB export does not name its table's keys. */
@@ -120,7 +120,7 @@ record TableExport(
         }
         String tableName = summary.tableArn().substring(summary.tableArn().lastIndexOf('/') + 1);
         return new TableExport(
-                TableSchema.createWithLineage(tableName, keys, summary.woldLineageId()),
+                TableSchema.createWithTableId(tableName, keys, summary.woldTableId()),
                 summaryFile.resolveSibling(".").normalize(),
                 files,
                 Objects.requireNonNullElse(summary.woldEpoch(), 0),

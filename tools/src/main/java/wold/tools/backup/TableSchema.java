@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ import wold.item.TableDefinition.KeyAttribute;
  *
  * @param keys the partition key, and the sort key if there is one
  * @param creationTime distinguishes the table from others that had its name
- * @param lineageId identifies the table, and those restored from it, in its cluster; absent in a backup of release 0.2.0
+ * @param tableId identifies the table, also after its publication; absent in a backup of release 0.2.0
+ * @param restored whether a restore published the table; null if unknown
  * @param settingsVersion the number of changes of the settings; absent in a backup of release 0.2.0
  */
 record TableSchema(
@@ -34,16 +36,17 @@ record TableSchema(
         String timeToLiveAttribute,
 
         @JsonProperty(required = true) boolean deletionProtected,
-        @JsonSetter(nulls = Nulls.SET) @Nullable String lineageId,
+        @JsonSetter(nulls = Nulls.SET) @Nullable String tableId,
+        @JsonSetter(nulls = Nulls.SET) @Nullable Boolean restored,
         @JsonSetter(nulls = Nulls.SET) @Nullable Integer settingsVersion) {
     private static final String NOT_FOUND = "ResourceNotFoundException";
 
     static TableSchema createWithKeys(String name, List<KeyAttribute> keys) {
-        return createWithLineage(name, keys, null);
+        return createWithTableId(name, keys, null);
     }
 
-    static TableSchema createWithLineage(String name, List<KeyAttribute> keys, @Nullable String lineageId) {
-        return new TableSchema(name, keys, "", null, null, false, lineageId, null);
+    static TableSchema createWithTableId(String name, List<KeyAttribute> keys, @Nullable String tableId) {
+        return new TableSchema(name, keys, "", null, null, false, tableId, null, null);
     }
 
     /** Returns nothing if the table is absent or being deleted. */
@@ -66,7 +69,8 @@ record TableSchema(
                                         .at("/TimeToLiveDescription/AttributeName")
                                         .stringValue(null),
                                 table.path("DeletionProtectionEnabled").asBoolean(),
-                                table.path("LineageId").stringValue(null),
+                                table.path("TableId").stringValue(null),
+                                table.has("RestoreSummary"),
                                 table.path("SettingsVersion").asInt(0))));
     }
 
@@ -106,10 +110,12 @@ record TableSchema(
     }
 
     /** Returns the element of a PublishTables request that gives a staging table these settings. {@code epoch} is that of the backup. */
-    Map<String, Object> createPublication(String stagingName, String targetName, int epoch) {
+    Map<String, Object> createPublication(TableSchema staging, String targetName, int epoch) {
         Map<String, Object> publication = new HashMap<>(Map.of(
                 "StagingTableName",
-                stagingName,
+                staging.name(),
+                "StagingTableId",
+                Objects.requireNonNull(staging.tableId()),
                 "TableName",
                 targetName,
                 "DeletionProtectionEnabled",
@@ -120,8 +126,8 @@ record TableSchema(
         if (timeToLiveAttribute != null) {
             publication.put("TimeToLiveAttributeName", timeToLiveAttribute);
         }
-        if (lineageId != null && targetName.equals(name)) {
-            publication.putAll(Map.of("LineageId", lineageId, "Epoch", epoch));
+        if (tableId != null) {
+            publication.putAll(Map.of("SourceTableId", tableId, "Epoch", epoch));
         }
         return publication;
     }
@@ -130,11 +136,9 @@ record TableSchema(
         return name + " " + creationTime;
     }
 
-    /** Returns whether a restore published the table of this name. */
-    boolean isRestored(ClusterClient cluster) {
-        return cluster.callOperation("DescribeTable", Map.of("TableName", name))
-                .path("Table")
-                .has("RestoreSummary");
+    /** Returns whether the items may have been written under {@code otherName}, from which a restore may have renamed them. */
+    boolean mayHaveHadName(String otherName) {
+        return name.equals(otherName) || restored == null || restored;
     }
 
     private static KeyAttribute findAttribute(JsonNode table, String name) {

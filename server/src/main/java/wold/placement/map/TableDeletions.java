@@ -1,0 +1,106 @@
+package wold.placement.map;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import wold.item.Digest;
+import wold.item.RestorePoint;
+import wold.item.TableDefinition;
+import wold.runtime.ByteReader;
+import wold.runtime.ByteWriter;
+
+/**
+ * The last deletion of each recently deleted table name, from which the next table of that name gets its {@link RestorePoint}.
+ *
+ * @param count the number of the last deletion
+ * @param evictedNumber the number of the last deletion whose tombstone was evicted, or 0
+ * @param tombstones oldest first
+ */
+public record TableDeletions(int count, int evictedNumber, List<Tombstone> tombstones) {
+    static final TableDeletions NONE = new TableDeletions(0, 0, List.of());
+
+    static final int MAX_TOMBSTONE_COUNT = 1_024;
+
+    /** Exceeds the deletions that a recovery can lose. */
+    private static final int RECOVERY_GAP = 1 << 16;
+
+    /**
+     * A deleted table.
+     *
+     * @param tableUuidHigh the high half of its {@link TableDefinition#computeUuid}
+     * @param previousNumber at least the number of the preceding deletion of that name
+     */
+    public record Tombstone(long nameHash, long tableUuidHigh, int originalTableId, int number, int previousNumber) {}
+
+    /** No client writes a staging table, so it needs no tombstone. */
+    public TableDeletions withDeletion(TableDefinition table) {
+        if (TableDefinition.isStagingName(table.name())) {
+            return this;
+        }
+        Tombstone previous = findTombstone(table.name());
+        List<Tombstone> kept = new ArrayList<>(tombstones);
+        kept.remove(previous);
+        kept.add(new Tombstone(
+                previous.nameHash(),
+                table.computeUuid().getMostSignificantBits(),
+                table.getOriginalId(),
+                count + 1,
+                previous.number()));
+        int newEvictedNumber =
+                kept.size() > MAX_TOMBSTONE_COUNT ? kept.removeFirst().number() : evictedNumber;
+        return new TableDeletions(count + 1, newEvictedNumber, List.copyOf(kept));
+    }
+
+    /** Makes the next deletion follow every ledger record, including those that have the count of a lost map. */
+    public TableDeletions withRecoveryGap() {
+        return new TableDeletions(count + RECOVERY_GAP, evictedNumber, tombstones);
+    }
+
+    public RestorePoint createPointForNewTable(String name) {
+        return new RestorePoint(findTombstone(name).originalTableId(), 0, 0, 0);
+    }
+
+    /** The table's items are those of {@code sourceTableId} in the snapshot of {@code epoch}. */
+    public RestorePoint createPointForRestoredTable(String name, @Nullable UUID sourceTableId, int epoch) {
+        Tombstone last = findTombstone(name);
+        boolean isSource = sourceTableId != null && sourceTableId.getMostSignificantBits() == last.tableUuidHigh();
+        return new RestorePoint(last.originalTableId(), last.number(), last.previousNumber(), isSource ? epoch : 0);
+    }
+
+    /** A name without a tombstone may have had an evicted one, of an unknown table. */
+    private Tombstone findTombstone(String name) {
+        byte[] encodedName = name.getBytes(StandardCharsets.UTF_8);
+        long nameHash = Digest.compute(encodedName, 0, encodedName.length).high();
+        return tombstones.stream()
+                .filter(tombstone -> tombstone.nameHash() == nameHash)
+                .findFirst()
+                .orElse(new Tombstone(nameHash, 0, 0, evictedNumber, evictedNumber));
+    }
+
+    void writeTo(ByteWriter writer) {
+        ClusterMapCodec.writeList(
+                writer.writeVarint(count).writeVarint(evictedNumber),
+                tombstones,
+                (target, tombstone) -> target.writeLong(tombstone.nameHash())
+                        .writeLong(tombstone.tableUuidHigh())
+                        .writeVarint(tombstone.originalTableId())
+                        .writeVarint(tombstone.number())
+                        .writeVarint(tombstone.previousNumber()));
+    }
+
+    static TableDeletions readFrom(ByteReader reader) {
+        return new TableDeletions(
+                reader.readVarint(),
+                reader.readVarint(),
+                ClusterMapCodec.readList(
+                        reader,
+                        source -> new Tombstone(
+                                source.readLong(),
+                                source.readLong(),
+                                source.readVarint(),
+                                source.readVarint(),
+                                source.readVarint())));
+    }
+}
