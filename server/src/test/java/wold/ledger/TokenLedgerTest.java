@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.item.Digest;
 import wold.runtime.KeyRange;
@@ -25,7 +26,9 @@ class TokenLedgerTest {
     private static final byte[] COMMITTED = new byte[0];
     private static final RecordOrigin UNSIGNED = RecordOrigin.createOrigin(RecordOrigin.UNSIGNED, 0);
 
-    private record Expected(Digest payload, byte[] outcome, long decisionMillis) {}
+    /** Records are removed in order, so {@code removalMillis} also follows the retention of every earlier record. */
+    private record Expected(
+            Digest payload, byte[] outcome, RecordOrigin origin, long retentionEndMillis, long removalMillis) {}
 
     private final LedgerPagePool pool =
             new LedgerPagePool(new LedgerMemory(), byteCount -> Arena.ofAuto().allocate(byteCount));
@@ -59,9 +62,11 @@ class TokenLedgerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void matchesAMapAcrossReplacementExpiryAndRestarts(long seed) {
+    @CsvSource({"1,0", "2,0", "3,0", "4,0", "1,1", "2,1", "3,0.5", "4,0.0002"})
+    void matchesAMapAcrossReplacementExpiryAndRestarts(long seed, double signedProbability) {
         Random random = new Random(seed);
+        Random originRandom = new Random(-seed);
+        long removalMillis = 0;
         Map<Digest, Expected> expectedByToken = new HashMap<>();
         List<Digest> tokens = new ArrayList<>();
         for (int step = 0; step < 40_000; step++) {
@@ -71,8 +76,11 @@ class TokenLedgerTest {
                     tokens.isEmpty() || random.nextInt(10) > 0 ? createDigest(random) : selectRecent(tokens, random);
             byte[] outcome = new byte[random.nextInt(2_000) == 0 ? 700_000 : random.nextInt(3) * random.nextInt(20)];
             random.nextBytes(outcome);
-            var added = new Expected(createDigest(random), outcome, ledger.getClockMillis());
-            ledger.addRecord(token, added.payload, outcome, UNSIGNED);
+            RecordOrigin origin = drawOrigin(originRandom, signedProbability);
+            long retentionEndMillis = ledger.getClockMillis() + (origin.isUnsigned() ? 1 : 2) * RETENTION_MILLIS;
+            removalMillis = Math.max(removalMillis, retentionEndMillis + 250);
+            var added = new Expected(createDigest(random), outcome, origin, retentionEndMillis, removalMillis);
+            ledger.addRecord(token, added.payload, outcome, origin);
             tokens.add(token);
             expectedByToken.put(token, added);
             if (random.nextInt(500) == 0) {
@@ -82,24 +90,21 @@ class TokenLedgerTest {
                 }
             }
             Digest probe = selectRecent(tokens, random);
-            Expected expected = expectedByToken.get(probe);
-            long ageMillis = ledger.getClockMillis() - expected.decisionMillis;
-            if (ageMillis < RETENTION_MILLIS) {
-                assertThat(ledger.findEntry(probe).payload()).isEqualTo(expected.payload);
-                assertThat(readOutcome(probe)).isEqualTo(expected.outcome);
-            } else if (ageMillis >= RETENTION_MILLIS + 250) {
-                assertThat(ledger.findEntry(probe)).isNull();
-            }
+            assertEntry(probe, expectedByToken.get(probe));
+            Digest olderProbe = selectRecent(tokens.subList(0, Math.max(1, step - 9_000)), originRandom);
+            assertEntry(olderProbe, expectedByToken.get(olderProbe));
         }
-        ledger.advanceClock(ledger.getClockMillis() + 2 * RETENTION_MILLIS);
+        ledger.advanceClock(removalMillis);
         ledger.saveChunks();
         assertThat(rows).isEmpty();
         assertThat(pool.getSpilledBytes()).isZero();
     }
 
-    @Test
-    void findsTheNewestRecordsWhileALargeIndexIsReplacedInSteps() {
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.9})
+    void findsTheNewestRecordsWhileALargeIndexIsReplacedInSteps(double signedProbability) {
         Random random = new Random(1);
+        Random originRandom = new Random(-1);
         Map<Digest, Digest> payloadByToken = new HashMap<>();
         List<Digest> tokens = new ArrayList<>();
         int rebuildStepCount = 0;
@@ -108,7 +113,7 @@ class TokenLedgerTest {
             Digest token = count % 10 > 0 ? createDigest(random) : selectRecent(tokens, random);
             tokens.add(token);
             payloadByToken.put(token, createDigest(random));
-            ledger.addRecord(token, payloadByToken.get(token), COMMITTED, UNSIGNED);
+            ledger.addRecord(token, payloadByToken.get(token), COMMITTED, drawOrigin(originRandom, signedProbability));
             if (count % 100 == 0) {
                 ledger.indexNewRecords();
                 rebuildStepCount += pool.rebuildCount;
@@ -169,6 +174,26 @@ class TokenLedgerTest {
         }
         assertThat(pool.getUsedBytes()).isEqualTo(LedgerPagePool.PAGE_BYTES);
         assertThat(pool.getSpilledBytes()).isEqualTo(10_000_000);
+    }
+
+    private void assertEntry(Digest token, Expected expected) {
+        if (ledger.getClockMillis() < expected.retentionEndMillis) {
+            assertThat(ledger.findEntry(token).payload()).isEqualTo(expected.payload);
+            assertThat(ledger.findEntry(token).origin()).isEqualTo(expected.origin);
+            assertThat(readOutcome(token)).isEqualTo(expected.outcome);
+        } else if (ledger.getClockMillis() >= expected.removalMillis) {
+            assertThat(ledger.findEntry(token)).isNull();
+        }
+    }
+
+    private static RecordOrigin drawOrigin(Random random, double signedProbability) {
+        if (random.nextDouble() >= signedProbability) {
+            return UNSIGNED;
+        }
+        return random.nextInt(4) == 0
+                ? RecordOrigin.UNKNOWN
+                : RecordOrigin.createOrigin(random.nextLong(1L << 31), random.nextInt(100))
+                        .withEpoch(random.nextInt(100));
     }
 
     private byte[] readOutcome(Digest token) {

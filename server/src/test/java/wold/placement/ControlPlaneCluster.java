@@ -48,6 +48,7 @@ final class ControlPlaneCluster implements Clock {
     static final AccessKey INITIAL_KEY = new AccessKey("initial", "secret", true, true);
     static final long START_WALL_MILLIS = 1_800_000_000_000L;
     private static final long STEP_MILLIS = 20;
+    private static final double MAX_LAG_MILLIS = 50;
 
     final FakeDatabase database = new FakeDatabase(this::runLater);
     final Map<Integer, FakeDisk> diskByNodeId = new HashMap<>();
@@ -197,7 +198,13 @@ final class ControlPlaneCluster implements Clock {
             double cpuFraction = Math.min(1, utilization) * cpuShare;
             cpuNanos += (long) (cpuFraction * MILLISECONDS.toNanos(STEP_MILLIS));
             busyNanos += (long) ((cpuFraction + 1 - cpuShare) * MILLISECONDS.toNanos(STEP_MILLIS));
-            host.tick(utilization > 1, utilization > 1, 0, 100);
+            host.tick(utilization > 1, utilization > 1, computeLagNanos(utilization), 100);
+        }
+
+        /** The mean wait in an M/D/1 queue with tasks of 1 ms. Admission control bounds it on a saturated node. */
+        private static long computeLagNanos(double utilization) {
+            double lagMillis = utilization < 1 ? utilization / (2 * (1 - utilization)) : MAX_LAG_MILLIS;
+            return (long) (Math.min(lagMillis, MAX_LAG_MILLIS) * MILLISECONDS.toNanos(1));
         }
 
         @Override

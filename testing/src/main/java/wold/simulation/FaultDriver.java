@@ -291,6 +291,11 @@ final class FaultDriver {
 
     private void fillDisk(SimulatedMachine machine, long durationNanos) {
         machine.disk.space = scheduler.random.nextBoolean() ? SimulatedDisk.Space.LOW : SimulatedDisk.Space.EXHAUSTED;
+        machine.disk.lowFreeBytes = scheduler.drawElement(List.of(
+                0L,
+                scheduler.random.nextLong(SimulatedDisk.RESERVE_BYTES),
+                // Less than a typical store, which is then compacted in parts.
+                scheduler.drawLogUniform(1 << 10, 32 << 10)));
         scheduleRepair(durationNanos, () -> machine.disk.space = SimulatedDisk.Space.AMPLE);
     }
 

@@ -13,8 +13,8 @@ import wold.runtime.StorageException;
 final class SimulatedDisk implements Disk {
     static final String INJECTED_FAULT_MESSAGE = "injected disk fault";
 
-    /** Seven eighths of a simulated node's reserve. */
-    private static final long LOW_FREE_BYTES = 896 << 10;
+    /** The reserve of a simulated node. */
+    static final long RESERVE_BYTES = 1 << 20;
 
     /** How much space is left. */
     enum Space {
@@ -28,6 +28,10 @@ final class SimulatedDisk implements Disk {
     record Image(Map<String, SimulatedFile> files, boolean isFormatted) {}
 
     Space space = Space.AMPLE;
+
+    /** What {@link Space#LOW} reports. */
+    long lowFreeBytes;
+
     boolean failNextSync;
 
     /** Whether a node has completed its start on the current contents. */
@@ -78,7 +82,7 @@ final class SimulatedDisk implements Disk {
     public long getFreeBytes() {
         return switch (space) {
             case AMPLE -> Long.MAX_VALUE / 2;
-            case LOW -> LOW_FREE_BYTES;
+            case LOW -> lowFreeBytes;
             case EXHAUSTED -> 0;
         };
     }
@@ -207,6 +211,17 @@ final class SimulatedDisk implements Disk {
         @Override
         public void truncate(long size) {
             file.truncateTo(Math.toIntExact(size));
+        }
+
+        @Override
+        public boolean deallocateRange(long offset, long length) {
+            reachOperation("disk.deallocate");
+            if (offset < file.getSize()) {
+                scheduler.addCoverage("disk.deallocatedRange", 1);
+                int byteCount = Math.toIntExact(Math.min(length, file.getSize() - offset));
+                file.writeBytes(ByteBuffer.allocate(byteCount), Math.toIntExact(offset), byteCount);
+            }
+            return true;
         }
 
         @Override

@@ -136,7 +136,8 @@ record SimulationSettings(
     NodeSettings drawNodeSettings(Scheduler scheduler) {
         PlacementSettings placement = PlacementSettings.DEFAULT;
         if (!hasSmallLimits) {
-            var storage = new StorageSettings(1 << 20, 1 << 20, 60 * SECOND, 256 << 10, 64, 1 << 20, false);
+            var storage = new StorageSettings(
+                    1 << 20, 1 << 20, 60 * SECOND, 256 << 10, 64, SimulatedDisk.RESERVE_BYTES, false);
             return new NodeSettings(
                     TransportSettings.DEFAULT,
                     forwarding,
@@ -202,7 +203,7 @@ record SimulationSettings(
                 scheduler.drawLogUniform(200 * MILLISECOND, 20 * SECOND),
                 (int) scheduler.drawLogUniform(2 << 10, 64 << 10),
                 8 << scheduler.random.nextInt(5),
-                1 << 20,
+                SimulatedDisk.RESERVE_BYTES,
                 false);
     }
 

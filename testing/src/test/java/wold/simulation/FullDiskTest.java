@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.history.Mutation;
 import wold.history.WriteRequest;
@@ -19,6 +20,8 @@ import wold.runtime.LoopStorage;
 import wold.transaction.protocol.Result;
 
 class FullDiskTest {
+    static final long MOST_OF_RESERVE_BYTES = SimulatedDisk.RESERVE_BYTES * 7 / 8;
+
     private final Scenario scenario = new Scenario();
     private final String key = scenario.createKey(NEIGHBOR_SHARD);
 
@@ -29,8 +32,9 @@ class FullDiskTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"LOW", "EXHAUSTED"})
-    void commitsOnTheOtherSitesWhileALeadersDiskIsFull(SimulatedDisk.Space space) {
+    @CsvSource({"LOW,0", "LOW," + MOST_OF_RESERVE_BYTES, "EXHAUSTED,0"})
+    void commitsOnTheOtherSitesWhileALeadersDiskIsFull(SimulatedDisk.Space space, long freeBytes) {
+        setLowFreeBytes(freeBytes);
         SimulatedMachine leader = scenario.getLeader(COORDINATOR_SHARD);
         leader.disk.space = space;
         for (int i = 0; i < 20; i++) {
@@ -52,8 +56,10 @@ class FullDiskTest {
         assertThat(scenario.getLeader(COORDINATOR_SHARD)).isEqualTo(leader);
     }
 
-    @Test
-    void refusesWritesWhileTwoSitesAreFull() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, MOST_OF_RESERVE_BYTES})
+    void refusesWritesWhileTwoSitesAreFull(long freeBytes) {
+        setLowFreeBytes(freeBytes);
         SimulatedMachine leader = scenario.getLeader(COORDINATOR_SHARD);
         var fullMachines =
                 scenario.cluster.listMachines(machine -> !machine.member.site().equals(leader.member.site()));
@@ -68,6 +74,7 @@ class FullDiskTest {
 
     @Test
     void deletesItemWhileEveryDiskIsFull() {
+        setLowFreeBytes(MOST_OF_RESERVE_BYTES);
         var write = scenario.createTransaction(key);
         scenario.commitWrite(SITE_B, write);
         scenario.assertApplied(key, write);
@@ -90,8 +97,10 @@ class FullDiskTest {
                 .isEqualTo(new Result.Refused(Refusal.DISK_FULL));
     }
 
-    @Test
-    void refusesWritesAndServesReadsWhileEveryDiskIsFull() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, MOST_OF_RESERVE_BYTES})
+    void refusesWritesAndServesReadsWhileEveryDiskIsFull(long freeBytes) {
+        setLowFreeBytes(freeBytes);
         var write = scenario.createTransaction(key);
         scenario.commitWrite(SITE_B, write);
         scenario.cluster.listMachines(_ -> true).forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
@@ -122,6 +131,10 @@ class FullDiskTest {
         scenario.assertApplied(key, write);
     }
 
+    private void setLowFreeBytes(long freeBytes) {
+        scenario.cluster.machines.forEach(machine -> machine.disk.lowFreeBytes = freeBytes);
+    }
+
     private List<Long> listLastIndexes() {
         return IntStream.rangeClosed(0, scenario.cluster.settings.shardCount())
                 .boxed()
@@ -130,8 +143,10 @@ class FullDiskTest {
                 .toList();
     }
 
-    @Test
-    void refusesTransactionWhileTwoReplicasOfAParticipantAreFull() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, MOST_OF_RESERVE_BYTES})
+    void refusesTransactionWhileTwoReplicasOfAParticipantAreFull(long freeBytes) {
+        setLowFreeBytes(freeBytes);
         for (int site : List.of(SITE_B, Scenario.SITE_C)) {
             scenario.cluster.listSite(site).getLast().disk.space = SimulatedDisk.Space.LOW;
         }

@@ -114,8 +114,10 @@ class SiteFailureTest {
         assertThat(result).isEqualTo(new Result.Refused(Result.Cause.NO_MAJORITY));
     }
 
-    @Test
-    void refusesWritesOnFullDisksAndResumesWhenSpaceReturns() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, FullDiskTest.MOST_OF_RESERVE_BYTES})
+    void refusesWritesOnFullDisksAndResumesWhenSpaceReturns(long freeBytes) {
+        cluster.machines.forEach(machine -> machine.disk.lowFreeBytes = freeBytes);
         cluster.machines.forEach(machine -> machine.disk.space = SimulatedDisk.Space.LOW);
         scenario.scheduler.runFor(3 * SECOND);
         assertThat(scenario.sendOnce(SITE_B, write)).isEqualTo(new Result.Refused(Refusal.DISK_FULL));
