@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class SparseScanTest {
@@ -41,5 +42,23 @@ class SparseScanTest {
                 .containsExactlyInAnyOrderElementsOf(
                         IntStream.range(0, 20).boxed().toList());
         assertThat(secondPage.has("LastEvaluatedKey")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H53: the sequential rounds of a page exceed the request's timeout",
+            withExceptions = AssertionError.class)
+    void scansASmallTableWhileLoopIterationsTakeUpTo200Millis() {
+        var simulation = new Simulation(new Scheduler(1, null), SimulationSettings.createLarge(1, 0, 1024));
+        simulation.startCluster();
+        var api = new SimulatedApi(simulation.cluster);
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("sparse"));
+        for (long millis : new long[] {50, 100, 200}) {
+            simulation.cluster.machines.forEach(machine -> machine.maxIterationNanos = millis * Scheduler.MILLISECOND);
+            simulation.cluster.scheduler.runFor(3 * Scheduler.SECOND);
+        }
+        api.sendSuccessfulRequest("GetItem", "{'TableName': 'sparse', 'Key': {'k': {'S': 'a'}}}");
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("Scan", "{'TableName': 'sparse'}")))
+                .isEmpty();
     }
 }
