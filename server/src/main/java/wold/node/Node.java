@@ -25,6 +25,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
 import wold.transaction.loop.Watermarks;
+import wold.transaction.replica.AttemptRecords;
 import wold.transaction.support.RequestMemory;
 import wold.transport.Transport;
 
@@ -166,6 +167,19 @@ public final class Node implements AutoCloseable {
         int shardLimit = getMap().version() > 0 ? 0 : identity.shardCount() + (includesMetadata ? 1 : 0);
         return queryLoops(loop -> loop.getRaft().foundShards(shardLimit))
                 .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
+    }
+
+    /** Any thread may call it. Throws {@link IllegalArgumentException} unless {@code query} names only data shards. */
+    public CompletableFuture<List<AttemptRecords>> scanAttempts(
+            AttemptQuery query, Function<byte[], String> formatKey) {
+        for (int shard : query.shards()) {
+            if (shard < 0 || shard >= identity.shardCount()) {
+                throw new IllegalArgumentException(
+                        "shard=" + shard + " is negative or not below shardCount=" + identity.shardCount());
+            }
+        }
+        return queryLoops(loop -> query.scanReplicas(loop, formatKey))
+                .thenApply(results -> results.stream().flatMap(List::stream).toList());
     }
 
     /** Closes the storage, after the loops have stopped. */

@@ -1,7 +1,12 @@
 package wold.node;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.routing.Member;
@@ -33,6 +38,21 @@ public record ReplicaInventory(
             boolean serving,
             boolean incomplete,
             WaitReason waitReason) {}
+
+    /** Returns the nodes that lack a complete replica of a shard for which the newest map names them as voters. */
+    public static Set<Integer> findIncompleteVoterIds(List<ReplicaInventory> inventories) {
+        List<Set<Integer>> idsByShard =
+                Collections.max(inventories, Comparator.comparingLong(ReplicaInventory::mapVersion))
+                        .votersByShard()
+                        .stream()
+                        .<Set<Integer>>map(HashSet::new)
+                        .toList();
+        inventories.stream()
+                .flatMap(inventory -> inventory.replicas().stream())
+                .filter(replica -> !replica.incomplete() && replica.waitReason() == WaitReason.NONE)
+                .forEach(replica -> idsByShard.get(replica.shard()).remove(replica.nodeId()));
+        return idsByShard.stream().flatMap(Set::stream).collect(Collectors.toSet());
+    }
 
     public static ReplicaInventory createFrom(NodeStatus status, long uptimeMillis) {
         int nodeId = status.self().id();

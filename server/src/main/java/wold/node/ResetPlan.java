@@ -37,7 +37,7 @@ public record ResetPlan(
         int metadataShard,
         MapReset mapReset,
         long tokenWaitMillis) {
-    private static final Comparator<Replica> LOG_ORDER =
+    static final Comparator<Replica> LOG_ORDER =
             Comparator.comparingLong(Replica::lastTerm).thenComparingLong(Replica::lastIndex);
 
     /**

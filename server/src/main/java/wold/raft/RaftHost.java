@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import wold.raft.log.RaftLog;
 import wold.raft.replication.Peer;
 import wold.runtime.ByteReader;
 import wold.runtime.CommitWitness;
@@ -233,6 +234,26 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             }
         }
         return pendingCount;
+    }
+
+    /** {@code command} is valid during the call. */
+    public interface CommandVisitor {
+        void visitCommand(long term, long index, ByteReader command);
+    }
+
+    /** Visits the commands that the log has in memory, committed or not. Returns false if no replica of {@code shard} is loaded. */
+    public boolean visitCommands(int shard, CommandVisitor visitor) {
+        RaftGroup group = findGroup(shard);
+        if (group == null || group.isLoading() || group.isRemoved()) {
+            return false;
+        }
+        var reader = new ByteReader(new byte[0]);
+        for (long index = group.log.getBaseIndex() + 1; index <= group.log.getLastIndex(); index++) {
+            if (group.log.readEntry(index, reader) == RaftLog.COMMAND) {
+                visitor.visitCommand(group.log.getTerm(index), index, reader);
+            }
+        }
+        return true;
     }
 
     public int getLeaderCount() {

@@ -307,6 +307,37 @@ class LostDisksTest {
         assertThat(cluster.getNode(1).getStatus(0).lastIndex()).isGreaterThan(COMMAND_COUNT);
     }
 
+    @Test
+    void epochsOfADiskFromBeforeAResetDoNotOutdateTheOtherMembers() {
+        commitWithout(3);
+        restartWithEmptyDisks(1, 2);
+        cluster.getNode(3).start();
+        FakeStorage.Disk survivingCopy = cluster.getNode(3).disk.copy();
+        resetShard(1, 3);
+        for (int nodeId : List.of(2, 3, 2, 3)) {
+            cluster.runFor(10_000);
+            restartWithDisk(nodeId, cluster.getNode(nodeId).disk);
+        }
+        cluster.runFor(10_000);
+        cluster.nodes.forEach(TestNode::crash);
+        cluster.runFor(1_000);
+        deleteWitnesses(1, 2, 3);
+        restartWithEmptyDisks(1, 2);
+        restartWithDisk(3, survivingCopy);
+        resetShard(2, 3);
+        assertConvergesWith(0);
+
+        // Node 1 queries the members before an append tells it of the new generation.
+        cluster.getNode(1).crash();
+        cluster.runFor(5_000);
+        cluster.isLost = envelope -> envelope.targetId() == 1 && envelope.type() == RaftMessage.APPEND;
+        deleteWitnesses(1);
+        restartWithOriginalDisks(1);
+        cluster.runFor(10_000);
+        assertThat(cluster.isEveryShardServedBy(2, 3)).isTrue();
+        assertThat(cluster.getNode(1).getStatus(0).waitReason()).isEqualTo(WaitReason.OBSOLETE_DISK);
+    }
+
     /** Node 2 has received an entry when the snapshot is taken, and crashes before its sync. */
     @Test
     void restoredReplicaDiscardsAnAppliedEntryThatTheOthersHaveReplaced() {

@@ -67,6 +67,19 @@ class OldCopyTest {
     }
 
     @Test
+    void peerRecognizesACopyOfAFullDisk() {
+        commitAndRollBack(() -> {
+            restoredNode.storage.pressure = Pressure.DISK_FULL;
+            restoredNode.storage.reservePercent = 50;
+            cluster.runFor(12_000);
+            cluster.getNode(3).crash();
+            restoredNode.storage.pressure = Pressure.NONE;
+            restoredNode.storage.reservePercent = 100;
+        });
+        assertNoLeaderAfterRestart();
+    }
+
+    @Test
     void peerStoresDeferredEpochsOnceItHasSpace() {
         commitAndRollBack(() -> {
             cluster.getNode(3).storage.pressure = Pressure.DISK_FULL;

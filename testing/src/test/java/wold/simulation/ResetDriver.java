@@ -5,6 +5,7 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -12,6 +13,7 @@ import wold.node.NodeStatus;
 import wold.node.ReplicaInventory;
 import wold.node.ResetPlan;
 import wold.node.ShardReset;
+import wold.node.TransactionAudit;
 import wold.raft.ResetOrder;
 import wold.raft.ResetResult;
 
@@ -24,16 +26,31 @@ final class ResetDriver {
     }
 
     ResetPlan createPlan() {
-        return ResetPlan.createPlan(
-                cluster.listMachines(ANY_MACHINE).stream()
-                        .map(machine -> machine.getProcess().getNode())
-                        .map(node -> ReplicaInventory.createFrom(
-                                cluster.<NodeStatus>awaitResult(() -> "a node has no status", node::collectStatus),
-                                node.getUptimeMillis()))
-                        .toList(),
-                List.of(),
-                List.of(),
-                0);
+        return ResetPlan.createPlan(listInventories(), List.of(), List.of(), 0);
+    }
+
+    /** The report has each key in hexadecimal. */
+    TransactionAudit.Report auditTransactions(ResetPlan plan) {
+        return new TransactionAudit(plan, listInventories(), (nodeId, query) -> {
+                    var future = cluster.listMachines(machine -> machine.getId() == nodeId)
+                            .getFirst()
+                            .getProcess()
+                            .getNode()
+                            .scanAttempts(query, HexFormat.of()::formatHex);
+                    cluster.scheduler.runUntil(
+                            LIVENESS_TIMEOUT_NANOS, future::isDone, () -> "no answer of nodeId=" + nodeId);
+                    return future.resultNow();
+                })
+                .createReport();
+    }
+
+    private List<ReplicaInventory> listInventories() {
+        return cluster.listMachines(ANY_MACHINE).stream()
+                .map(machine -> machine.getProcess().getNode())
+                .map(node -> ReplicaInventory.createFrom(
+                        cluster.<NodeStatus>awaitResult(() -> "a node has no status", node::collectStatus),
+                        node.getUptimeMillis()))
+                .toList();
     }
 
     void executePlan(ResetPlan plan) {

@@ -100,7 +100,7 @@ public record NodeReport(
                 .toList();
     }
 
-    private static String formatKey(KeySchema schema, byte[] key) {
+    static String formatKey(KeySchema schema, byte[] key) {
         return Items.decode(schema.decodeKey(key)).entrySet().stream()
                 .map(attribute -> attribute.getKey() + " = "
                         + (attribute.getValue() instanceof byte[] bytes

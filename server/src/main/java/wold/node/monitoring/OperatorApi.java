@@ -69,6 +69,7 @@ public final class OperatorApi {
                 "DescribeReplicas",
                 (_, callback) -> renderJson(
                         current -> ReplicaInventory.createFrom(current.status(), node.getUptimeMillis()), callback));
+        readOperations.put("ScanAttempts", new ScanAttemptsOperation(node));
         return new GatewayExtensions(
                 Map.of(
                         "/health", callback -> callback.accept(Response.createText(200, TEXT, "ok\n")),

@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.signature.AccessKeys;
 import wold.node.config.ClusterConfig;
@@ -24,6 +25,7 @@ public final class ClusterDirectory {
     static final String CONFIG_FILE = "cluster.toml";
     static final String FOUNDERS_FILE = "founders.txt";
     private static final String FOUNDING_PENDING_FILE = "founding-pending";
+    private static final String RECOVERY_PENDING_FILE = "recovery-pending";
     private static final String GENERATION_FILE = "recovery-generation";
     private static final String REGION = "us-east-1";
     private static final int MAX_SEED_COUNT = 9;
@@ -107,10 +109,35 @@ public final class ClusterDirectory {
     }
 
     void recordFounding() {
+        deleteFile(FOUNDING_PENDING_FILE);
+    }
+
+    /** Returns whether a {@code cluster recover} has begun to change the cluster, and none has succeeded since. */
+    public boolean isRecoveryPending() {
+        return Files.exists(path.resolve(RECOVERY_PENDING_FILE));
+    }
+
+    void recordRecoveryEnd() {
+        deleteFile(RECOVERY_PENDING_FILE);
+    }
+
+    /** Returns the new file. The reports of earlier runs stay, because a reset has erased the records behind them. */
+    Path writePartialTransactions(String jsonLines) {
+        Path file = IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> path.resolve("partial-transactions-" + number + ".jsonl"))
+                .filter(Files::notExists)
+                .findFirst()
+                .orElseThrow();
+        PrivateFiles.writeText(file, jsonLines);
+        syncDirectory();
+        return file;
+    }
+
+    private void deleteFile(String name) {
         try {
-            Files.deleteIfExists(path.resolve(FOUNDING_PENDING_FILE));
+            Files.deleteIfExists(path.resolve(name));
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot delete " + path.resolve(FOUNDING_PENDING_FILE), exception);
+            throw new UncheckedIOException("cannot delete " + path.resolve(name), exception);
         }
         syncDirectory();
     }
@@ -127,7 +154,9 @@ public final class ClusterDirectory {
         }
     }
 
+    /** Also marks the recovery as pending. */
     void recordUsedGeneration(int generation) {
+        PrivateFiles.writeText(path.resolve(RECOVERY_PENDING_FILE), "");
         PrivateFiles.writeText(path.resolve(GENERATION_FILE), Math.max(generation, readUsedGeneration()) + "\n");
         syncDirectory();
     }

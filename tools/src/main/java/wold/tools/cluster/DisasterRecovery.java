@@ -1,6 +1,7 @@
 package wold.tools.cluster;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import wold.node.ReplicaInventory;
 import wold.node.ResetPlan;
+import wold.node.TransactionAudit;
+import wold.node.monitoring.OperatorApi;
 import wold.node.monitoring.ResetShardsOperation;
 import wold.placement.MapReset;
 import wold.raft.ResetOrder;
 import wold.routing.Member;
+import wold.transaction.replica.AttemptRecords;
 
 /** Restarts the shards of a local or deployed cluster that have lost most of their disks, through the API. */
 public final class DisasterRecovery {
@@ -26,6 +30,7 @@ public final class DisasterRecovery {
     /** Exceeds an election, and the interval at which a waiting replica queries the other members. */
     private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(3);
 
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RESET_TIMEOUT = Duration.ofMinutes(2);
     /** A shard serves once its source has sent a snapshot to another voter. */
     private static final Duration SERVING_TIMEOUT = Duration.ofHours(24);
@@ -94,18 +99,66 @@ public final class DisasterRecovery {
         }
     }
 
-    /** Returns once every shard serves. After an interruption, create and execute a new plan. */
+    /** Writes the transactions that {@code plan} may leave partly applied to a file, and returns a message for the operator. */
+    public String reportPartialTransactions(ResetPlan plan) {
+        TransactionAudit.Report report = new TransactionAudit(
+                        plan,
+                        fetchInventories(),
+                        (nodeId, query) -> List.of(callRequiredNode(
+                                nodeId,
+                                "ScanAttempts",
+                                Map.of(
+                                        "Shards",
+                                        query.shards(),
+                                        "LostEntries",
+                                        query.lostEntries(),
+                                        "Attempts",
+                                        query.attempts()),
+                                AttemptRecords[].class)))
+                .createReport();
+        String message = "The surviving logs show no partly applied transaction.";
+        if (!report.transactions().isEmpty()) {
+            Path file = directory.writePartialTransactions(report.transactions().stream()
+                    .map(transaction -> OperatorApi.MAPPER.writeValueAsString(transaction) + "\n")
+                    .collect(Collectors.joining()));
+            message = "%d transactions may remain partly applied. They are listed in %s."
+                    .formatted(report.transactions().size(), file);
+        }
+        return message + (report.truncated() ? " Some replicas had too many records, or could not be read." : "")
+                + " Others can have left no record, so reconcile the data.";
+    }
+
+    /** Ends with {@link #finishRecovery}. After an interruption, create and execute a new plan. */
     public void executePlan(ResetPlan plan, List<String> keptKeyIds) {
         plan.orders().stream().mapToInt(ResetOrder::generation).max().ifPresent(directory::recordUsedGeneration);
         findMetadataOrder(plan)
                 .ifPresent(order -> resetShards(List.of(order), plan.mapReset().withKeptKeyIds(keptKeyIds)));
         resetShards(listDataOrders(plan), MapReset.DEFAULT);
+        finishRecovery();
+    }
+
+    /** Returns once every shard serves, refuses the lost maps, and survives the loss of a site again. */
+    public void finishRecovery() {
         waitUntil(
                 SERVING_TIMEOUT,
                 "the cluster does not serve every shard",
                 () -> ClusterStatus.fetchStatus(client).isServing());
         // A node that is cut off may still have the lost map, with its tables and keys.
         client.callCluster("FenceShards", Map.of());
+        waitUntil(SERVING_TIMEOUT, "the replicas have not caught up", this::hasOnlyCompleteVoters);
+        directory.recordRecoveryEnd();
+    }
+
+    /** Throws if a node with an incomplete replica stays silent. */
+    private boolean hasOnlyCompleteVoters() {
+        var incompleteIds = new TreeSet<Integer>();
+        waitUntil(NODE_TIMEOUT, "the recovery is incomplete, because a node does not answer", () -> {
+            List<ReplicaInventory> inventories = fetchInventories();
+            incompleteIds.clear();
+            incompleteIds.addAll(ReplicaInventory.findIncompleteVoterIds(inventories));
+            return inventories.stream().map(ReplicaInventory::nodeId).toList().containsAll(incompleteIds);
+        });
+        return incompleteIds.isEmpty();
     }
 
     private void resetShards(List<ResetOrder> orders, MapReset mapReset) {
@@ -122,11 +175,8 @@ public final class DisasterRecovery {
     }
 
     private String describeRevocations(ResetOrder metadataOrder, List<String> keptKeyIds) {
-        var keyIds = new TreeSet<>(List.of(client.getClusterFile().nodes().stream()
-                .filter(node -> node.id() == metadataOrder.sourceId())
-                .findFirst()
-                .flatMap(node -> callNode(node, "ListCachedKeyIds", Map.of(), String[].class))
-                .orElseThrow(() -> new CommandException(getNodeName(metadataOrder.sourceId()) + " does not answer"))));
+        var keyIds = new TreeSet<>(
+                List.of(callRequiredNode(metadataOrder.sourceId(), "ListCachedKeyIds", Map.of(), String[].class)));
         for (String id : keptKeyIds) {
             if (!keyIds.contains(id)) {
                 throw new CommandException("--keep-key " + id + " is not one of the surviving keys " + keyIds);
@@ -152,7 +202,7 @@ public final class DisasterRecovery {
                 .toList();
     }
 
-    private ResetPlan fetchPlan() {
+    private List<ReplicaInventory> fetchInventories() {
         List<ReplicaInventory> inventories =
                 callEachNode(node -> callNode(node, "DescribeReplicas", Map.of(), ReplicaInventory.class)).stream()
                         .flatMap(Optional::stream)
@@ -160,6 +210,11 @@ public final class DisasterRecovery {
         if (inventories.isEmpty()) {
             throw new CommandException("no node answers");
         }
+        return inventories;
+    }
+
+    private ResetPlan fetchPlan() {
+        List<ReplicaInventory> inventories = fetchInventories();
         List<Member> deployed = client.getClusterFile().nodes().stream()
                 .filter(node -> !node.gatewayOnly())
                 .map(ClusterDirectory::createMember)
@@ -197,6 +252,14 @@ public final class DisasterRecovery {
         return client.getClusterFile().nodes().stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, call))
                 .toList();
+    }
+
+    private <T> T callRequiredNode(int nodeId, String operation, Map<String, ?> request, Class<T> type) {
+        return client.getClusterFile().nodes().stream()
+                .filter(node -> node.id() == nodeId)
+                .findFirst()
+                .flatMap(node -> callNode(node, operation, request, type))
+                .orElseThrow(() -> new CommandException(getNodeName(nodeId) + " does not answer"));
     }
 
     /** Returns nothing if the node does not answer. */

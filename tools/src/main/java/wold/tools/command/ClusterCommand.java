@@ -128,18 +128,27 @@ public final class ClusterCommand {
         try (AdminClient client = new AdminClient(new ClusterDirectory(directory.path).readClusterFile())) {
             var recovery = new DisasterRecovery(new ClusterDirectory(directory.path), client);
             ResetPlan plan = recovery.createPlan();
-            if (plan.orders().isEmpty()) {
+            if (plan.orders().isEmpty() && !new ClusterDirectory(directory.path).isRecoveryPending()) {
                 System.out.println("No shard needs a recovery. Nothing was changed.");
                 return 0;
             }
-            System.out.println(recovery.describePlan(plan, keptKeyIds));
+            System.out.println(
+                    plan.orders().isEmpty()
+                            ? "An interrupted recovery has reset its shards, and remains to be completed."
+                            : recovery.describePlan(plan, keptKeyIds));
             if (!acceptsDataLoss) {
                 System.out.println("Nothing was changed. To proceed, add --accept-data-loss.");
                 return 1;
             }
+            if (plan.orders().isEmpty()) {
+                recovery.finishRecovery();
+                System.out.println("Completed the recovery. Every shard serves.");
+                return 0;
+            }
             if (!skipsTokenWait) {
                 recovery.waitForTokenExpiry(plan, System.out::println);
             }
+            System.out.println(recovery.reportPartialTransactions(plan));
             recovery.executePlan(plan, keptKeyIds);
             System.out.println("Recovered " + plan.orders().size() + " shards. Every shard serves.");
             return 0;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -174,9 +175,19 @@ class DisasterRecoveryTest {
 
         assertThat(client.callCluster("ListAccessKeys", Map.of()).findValuesAsString("AccessKeyId"))
                 .containsExactlyInAnyOrder(keptId, cluster.getClusterFile().accessKeyId());
-        assertThat(cluster.getClusterFile().nodes())
-                .anySatisfy(node -> assertThat(PrivateFiles.readText(cluster.getLogFile(node.name())))
-                        .containsPattern("operation=FenceShards .*status=200"));
+        assertThat(hasLoggedFence()).isTrue();
+    }
+
+    @Test
+    void completesARecoveryThatWasInterruptedAfterItsResets() {
+        new ClusterDirectory(directory).recordUsedGeneration(1);
+        assertThat(Main.createCommandLine().execute("cluster", "recover", "--dir=" + directory))
+                .isOne();
+        assertThat(hasLoggedFence()).isFalse();
+        assertThat(runRecovery()).isZero();
+        assertThat(hasLoggedFence()).isTrue();
+        assertThat(Main.createCommandLine().execute("cluster", "recover", "--dir=" + directory))
+                .isZero();
     }
 
     @Test
@@ -216,6 +227,13 @@ class DisasterRecoveryTest {
         assertThat(runRecovery("--skip-token-wait")).isZero();
         waitUntil(ClusterStatus::isSettled);
         assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
+    }
+
+    private boolean hasLoggedFence() {
+        return cluster.getClusterFile().nodes().stream()
+                .flatMap(node ->
+                        PrivateFiles.readText(cluster.getLogFile(node.name())).lines())
+                .anyMatch(Pattern.compile("operation=FenceShards .*status=200").asPredicate());
     }
 
     private int runRecovery(String... options) {

@@ -1,0 +1,155 @@
+package wold.transaction.replica;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wold.runtime.ByteReader;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.Command.Resolution;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Position;
+import wold.transaction.replica.ShardState.StoredAttempt;
+import wold.transaction.replica.ShardState.StoredVote;
+
+/**
+ * Reads a replica's state and log, and changes neither. It selects the Begins and votes whose attempts may depend on
+ * {@link LostEntries}, and those of given attempts.
+ */
+public final class AttemptScan {
+    private static final int MAX_RESULT_BYTES = 4 << 20;
+    private static final int BYTES_PER_POSITION = 100;
+
+    private final int shard;
+    private final LostEntries lostEntries;
+    private final Set<Position> requestedAttempts;
+    private final Function<byte[], String> formatKey;
+    private final Map<Long, StoredAttempt> attemptsByIndex = new TreeMap<>();
+    private final Map<Long, StoredVote> votesByIndex = new TreeMap<>();
+    private final List<AttemptRecords.Begin> begins = new ArrayList<>();
+    private final List<AttemptRecords.Vote> votes = new ArrayList<>();
+    private long resultBytes;
+
+    public AttemptScan(
+            int shard, LostEntries lostEntries, Set<Position> requestedAttempts, Function<byte[], String> formatKey) {
+        this.shard = shard;
+        this.lostEntries = lostEntries;
+        this.requestedAttempts = requestedAttempts;
+        this.formatKey = formatKey;
+    }
+
+    public void addState(ShardState state) {
+        state.listAttempts().forEach(attempt -> attemptsByIndex.put(attempt.index(), attempt));
+        state.listVotes().forEach(vote -> votesByIndex.put(vote.index(), vote));
+    }
+
+    /** Follows {@link #addState}, for each command in log order. The first ones may be part of that state already. */
+    public void addCommand(long term, long index, ByteReader command) {
+        switch (CommandCodec.readType(command)) {
+            case BEGIN ->
+                attemptsByIndex.put(index, new StoredAttempt(term, index, CommandCodec.readBegin(command), null));
+            case DECISION -> {
+                Command.Decision decision = CommandCodec.readDecision(command);
+                attemptsByIndex.computeIfPresent(
+                        decision.beginIndex(),
+                        (_, stored) -> new StoredAttempt(stored.term(), stored.index(), stored.begin(), decision));
+            }
+            case END ->
+                Arrays.stream(CommandCodec.readIndexes(command))
+                        .forEach(beginIndex -> selectBegin(attemptsByIndex.remove(beginIndex), true));
+            case VOTE -> {
+                Resolution resolution = CommandCodec.isYesVote(command) ? Resolution.PENDING : Resolution.RELEASED;
+                votesByIndex.put(index, new StoredVote(term, index, CommandCodec.readVote(command), resolution));
+            }
+            case RESOLVE -> resolveVote(CommandCodec.readResolve(command));
+            case DROP_VOTES ->
+                Arrays.stream(CommandCodec.readIndexes(command))
+                        .forEach(voteIndex -> selectVote(votesByIndex.remove(voteIndex), true));
+            default -> {}
+        }
+    }
+
+    public AttemptRecords finishScan() {
+        attemptsByIndex.values().forEach(attempt -> selectBegin(attempt, false));
+        votesByIndex.values().forEach(vote -> selectVote(vote, false));
+        return new AttemptRecords(begins, votes, resultBytes > MAX_RESULT_BYTES);
+    }
+
+    private void resolveVote(Command.Resolve resolve) {
+        StoredVote stored = votesByIndex.get(resolve.voteIndex());
+        if (stored != null && stored.resolution() == Resolution.PENDING) {
+            votesByIndex.put(
+                    stored.index(), new StoredVote(stored.term(), stored.index(), stored.vote(), resolve.resolution()));
+        }
+        if (resolve.drop()) {
+            selectVote(votesByIndex.remove(resolve.voteIndex()), true);
+        }
+    }
+
+    private void selectBegin(@Nullable StoredAttempt stored, boolean isEnded) {
+        if (stored == null) {
+            return;
+        }
+        var attempt = new Position(shard, stored.term(), stored.index());
+        List<Integer> shards = Arrays.stream(stored.begin().operationShards())
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
+        Command.Decision decision = stored.decision();
+        List<Position> voteIds = decision == null ? List.of() : readVoteIds(decision, shards);
+        boolean isAffected = decision == null
+                ? lostEntries.isReset(shard) || shards.stream().anyMatch(lostEntries::isReset)
+                : voteIds.stream().anyMatch(lostEntries::isLost);
+        if ((isAffected || requestedAttempts.contains(attempt))
+                && reserveBytes((1L + shards.size()) * BYTES_PER_POSITION)) {
+            String tokenDigest =
+                    HexFormat.of().toHexDigits(stored.begin().token().high())
+                            + HexFormat.of().toHexDigits(stored.begin().token().low());
+            begins.add(new AttemptRecords.Begin(attempt, tokenDigest, shards, decision != null, voteIds, isEnded));
+        }
+    }
+
+    private static List<Position> readVoteIds(Command.Decision decision, List<Integer> shards) {
+        List<Position> voteIds = new ArrayList<>();
+        for (var reader = new ByteReader(decision.voteIds()); reader.hasRemaining(); ) {
+            voteIds.add(new Position(shards.get(voteIds.size()), reader.readVarlong(), reader.readVarlong()));
+        }
+        return voteIds;
+    }
+
+    private void selectVote(@Nullable StoredVote stored, boolean isDropped) {
+        if (stored == null) {
+            return;
+        }
+        Position attempt = stored.vote().attempt();
+        boolean isAffected = switch (stored.resolution()) {
+            case PENDING -> lostEntries.isReset(shard) || lostEntries.isReset(attempt.shard());
+            case INSTALLED -> lostEntries.isLost(attempt);
+            case RELEASED -> false;
+        };
+        if (!isAffected && !requestedAttempts.contains(attempt)) {
+            return;
+        }
+        List<String> items = ItemChange.decodeAll(new ByteReader(stored.vote().changes())).stream()
+                .filter(ItemChange::isWrite)
+                .map(change -> formatKey.apply(change.key()))
+                .toList();
+        if (reserveBytes(2 * BYTES_PER_POSITION
+                + items.stream().mapToLong(String::length).sum())) {
+            var id = new Position(shard, stored.term(), stored.index());
+            votes.add(new AttemptRecords.Vote(attempt, id, stored.resolution(), isDropped, items));
+        }
+    }
+
+    private boolean reserveBytes(long byteCount) {
+        resultBytes += byteCount;
+        return resultBytes <= MAX_RESULT_BYTES;
+    }
+}
