@@ -5,6 +5,7 @@ import java.util.Map;
 import wold.raft.log.DiskEpoch;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.HardState;
+import wold.runtime.Generations;
 import wold.runtime.PeerStatus;
 
 /**
@@ -102,7 +103,7 @@ public final class DiskFence {
     private void announceEpoch(long currentEpoch) {
         var epoch = new DiskEpoch(currentEpoch, currentEpoch);
         storage.raiseDiskEpoch(loop.nodeId, epoch);
-        var notice = new RaftMessage.EpochNotice(Map.of(loop.nodeId, epoch));
+        var notice = new RaftMessage.EpochNotice(group.getTerm(), Map.of(loop.nodeId, epoch));
         loop.syncQueue.runAfterSync(() -> {
             isRenewing = false;
             listOtherMembers().forEach(nodeId -> group.sendMessage(nodeId, notice));
@@ -124,7 +125,11 @@ public final class DiskFence {
         storage.raiseDiskEpoch(loop.nodeId, storage.getDiskEpoch(loop.nodeId).claimNext(loop.context.random()));
     }
 
-    void observeEpochs(Map<Integer, DiskEpoch> epochsByNodeId) {
+    /** Ignores a sender of an earlier generation, because a reset continues from the epochs that have survived. */
+    void observeEpochs(long senderTerm, Map<Integer, DiskEpoch> epochsByNodeId) {
+        if (Generations.isLaterGeneration(group.getTerm(), senderTerm)) {
+            return;
+        }
         recordPeerEpochs(epochsByNodeId);
         DiskEpoch observed = epochsByNodeId.getOrDefault(loop.nodeId, DiskEpoch.NONE);
         DiskEpoch own = storage.getDiskEpoch(loop.nodeId);
@@ -163,7 +168,8 @@ public final class DiskFence {
     }
 
     public void sendKnownEpoch(int nodeId) {
-        group.sendMessage(nodeId, new RaftMessage.EpochNotice(Map.of(nodeId, storage.getDiskEpoch(nodeId))));
+        group.sendMessage(
+                nodeId, new RaftMessage.EpochNotice(group.getTerm(), Map.of(nodeId, storage.getDiskEpoch(nodeId))));
     }
 
     private List<Integer> listOtherMembers() {

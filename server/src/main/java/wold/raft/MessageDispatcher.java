@@ -31,7 +31,7 @@ final class MessageDispatcher {
                 group.storage.raiseDiskEpoch(senderId, new DiskEpoch(diskEpoch, 0));
                 answerTermQuery(group, senderId, nonce);
             }
-            case RaftMessage.EpochNotice(var diskEpochs) -> group.diskFence.observeEpochs(diskEpochs);
+            case RaftMessage.EpochNotice(long term, var diskEpochs) -> group.diskFence.observeEpochs(term, diskEpochs);
             case RaftMessage.ResetQuery(long nonce) ->
                 group.sendMessage(senderId, ResetCheck.createReply(group, nonce));
             case RaftMessage.ResetReply reply -> group.lifecycle.handleResetReply(senderId, reply);
@@ -39,7 +39,7 @@ final class MessageDispatcher {
             case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
             case RaftMessage.SnapshotQuery query -> group.follower.handleSnapshotQuery(senderId, query);
             case RaftMessage.TermReply reply -> {
-                group.diskFence.observeEpochs(reply.diskEpochs());
+                group.diskFence.observeEpochs(reply.term(), reply.diskEpochs());
                 if (group.getRecovery() != null) {
                     group.getRecovery().handleReply(senderId, reply);
                 }

@@ -287,7 +287,7 @@ public sealed interface RaftMessage {
     }
 
     /** See {@link DiskFence}. */
-    record EpochNotice(Map<Integer, DiskEpoch> diskEpochs) implements RaftMessage {
+    record EpochNotice(long term, Map<Integer, DiskEpoch> diskEpochs) implements RaftMessage {
         @Override
         public int getType() {
             return EPOCH_NOTICE;
@@ -295,7 +295,7 @@ public sealed interface RaftMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            DiskEpoch.writeEpochs(writer, diskEpochs);
+            DiskEpoch.writeEpochs(writer.writeVarint(term), diskEpochs);
         }
     }
 
@@ -379,7 +379,7 @@ public sealed interface RaftMessage {
                         body.readVarint(),
                         body.readVarint());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
-            case EPOCH_NOTICE -> new EpochNotice(DiskEpoch.readEpochs(body));
+            case EPOCH_NOTICE -> new EpochNotice(body.readVarlong(), DiskEpoch.readEpochs(body));
             case RESET_QUERY -> new ResetQuery(body.readLong());
             case RESET_REPLY ->
                 new ResetReply(

@@ -1,8 +1,9 @@
 package wold.runtime;
 
 import java.nio.ByteBuffer;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each shard, a committed log position that this node has synced. It is stored outside the data directory, so it
@@ -10,42 +11,67 @@ import java.util.zip.CRC32C;
  * Any thread may call it.
  */
 public final class CommitWitness {
-    /** Term, index, upgrade term, 4 reserved bytes and a checksum. A power of two, so that no record spans two disk sectors. */
-    private static final int RECORD_BYTES = 32;
+    /** A {@link Position}, a {@link ConversionHistory} and a checksum. A power of two, so that no record spans two disk sectors. */
+    private static final int RECORD_BYTES = 64;
 
-    private static final int CHECKSUM_OFFSET = RECORD_BYTES - Integer.BYTES;
+    /** A {@link Position} and a checksum. */
+    private static final int FORMAT_2_RECORD_BYTES = 32;
 
     /** Both components are 0 if nothing is recorded. */
     public record Position(long term, long index) {}
 
+    /**
+     * What an earlier release had left outside a data directory when that was converted to this data format.
+     *
+     * @param sequence exceeds that of each earlier conversion on this node
+     * @param markerIdentity the disk identity in that release's marker, or 0
+     * @param format2Records the content of that release's witness file
+     */
+    public record Conversion(long sequence, long markerIdentity, byte[] format2Records) {}
+
+    /**
+     * The conversions of one shard's replica.
+     *
+     * @param sequence that of the latest conversion
+     * @param firstTerm the log's last term at the first conversion, or 0
+     * @param maxTerm the highest last term at any conversion
+     * @param diskIdentity the identity under which the replica was current at the latest conversion
+     */
+    private record ConversionHistory(long sequence, long firstTerm, long maxTerm, long diskIdentity) {}
+
     private final long[] terms;
     private final long[] indexes;
-
-    /** The last term that each shard had under an earlier data format when it was converted, or 0 if unknown. */
-    private final long[] upgradeTerms;
-
-    /** The shards whose log has an earlier data format and has not been passed to {@link #recordLoadedLog}. */
-    private final BitSet upgradingShards = new BitSet();
+    private final ConversionHistory[] histories;
+    private Conversion conversion = new Conversion(0, 0, new byte[0]);
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
     public CommitWitness(int groupCount) {
         terms = new long[groupCount];
         indexes = new long[groupCount];
-        upgradeTerms = new long[groupCount];
+        histories = new ConversionHistory[groupCount];
+        Arrays.fill(histories, new ConversionHistory(0, 0, 0, 0));
     }
 
     /** Skips the records of {@code encoded} that are damaged or missing. */
     public static CommitWitness decodeRecords(int groupCount, byte[] encoded) {
         var witness = new CommitWitness(groupCount);
-        ByteBuffer buffer = ByteBuffer.wrap(encoded);
-        for (int shard = 0; shard < Math.min(groupCount, encoded.length / RECORD_BYTES); shard++) {
-            int offset = shard * RECORD_BYTES;
-            if (hasValidChecksum(encoded, offset)) {
-                witness.upgradeTerms[shard] = buffer.getLong(offset + 2 * Long.BYTES);
-                witness.recordPosition(shard, buffer.getLong(offset), buffer.getLong(offset + Long.BYTES));
+        for (int shard = 0; shard < groupCount; shard++) {
+            ByteBuffer record = openRecord(encoded, shard, RECORD_BYTES);
+            if (record != null) {
+                witness.recordPosition(shard, record.getLong(), record.getLong());
+                witness.histories[shard] =
+                        new ConversionHistory(record.getLong(), record.getLong(), record.getLong(), record.getLong());
             }
         }
         return witness;
+    }
+
+    /** Records the positions in a witness file of data format 2. */
+    public void importFormat2Records(byte[] encoded) {
+        for (int shard = 0; shard < terms.length; shard++) {
+            Position position = decodeFormat2Position(encoded, shard);
+            recordPosition(shard, position.term(), position.index());
+        }
     }
 
     public synchronized Position getPosition(int shard) {
@@ -60,57 +86,91 @@ public final class CommitWitness {
         }
     }
 
-    /** Declares that the data directory has an earlier data format, which this start converts. */
-    public synchronized void beginUpgrade() {
-        upgradingShards.set(0, terms.length);
+    public synchronized long getNextConversionSequence() {
+        return Arrays.stream(histories)
+                        .mapToLong(ConversionHistory::sequence)
+                        .max()
+                        .orElse(0)
+                + 1;
+    }
+
+    /** Names the conversion that created the data directory, which this start may have to complete. */
+    public synchronized void setConversion(Conversion conversion) {
+        this.conversion = conversion;
     }
 
     /**
-     * Discards the position of {@code shard} if the cluster has rolled back the upgrade that recorded it. The proof is a
-     * log of the earlier data format whose {@code lastTerm} exceeds that of the previous conversion, because a quorum
-     * on the earlier release has then elected a leader. A copy from before the upgrade has no such term. Only a
-     * shard's first call after {@link #beginUpgrade} has an effect.
+     * Discards the position of {@code shard} if the cluster has rolled back the upgrade that recorded it. The proof is
+     * that the replica has had a leader on the earlier release since that upgrade, which needs every voter: its log has a
+     * later term, or it has become current under a new disk identity. A copy has neither, even if the earlier release was
+     * started on it. Only a shard's first call for each conversion has an effect.
+     *
+     * @param diskIdentity the identity under which the replica was last current; not positive if there is none
      */
-    public synchronized void recordLoadedLog(int shard, long lastTerm) {
-        if (!upgradingShards.get(shard)) {
+    public synchronized void recordLoadedLog(int shard, long lastTerm, long diskIdentity) {
+        ConversionHistory history = histories[shard];
+        if (conversion.sequence() <= history.sequence()) {
             return;
         }
-        upgradingShards.clear(shard);
-        if (upgradeTerms[shard] == 0) {
-            upgradeTerms[shard] = Math.max(lastTerm, terms[shard]);
-        } else if (lastTerm > upgradeTerms[shard]) {
-            upgradeTerms[shard] = lastTerm;
-            terms[shard] = 0;
-            indexes[shard] = 0;
+        if (history.firstTerm() == 0) {
+            long term = Math.max(lastTerm, terms[shard]);
+            histories[shard] = new ConversionHistory(conversion.sequence(), term, term, diskIdentity);
+            return;
         }
+        Position format2Position = decodeFormat2Position(conversion.format2Records(), shard);
+        // Each upgrade erases the earlier release's marker and witness, so these show that the identity is the newer
+        // one.
+        boolean hasNewIdentity = diskIdentity > 0
+                && diskIdentity != history.diskIdentity()
+                && (diskIdentity == conversion.markerIdentity() || format2Position.index() > 0);
+        if (lastTerm > (hasNewIdentity ? history.firstTerm() : history.maxTerm())) {
+            terms[shard] = format2Position.term();
+            indexes[shard] = format2Position.index();
+        }
+        histories[shard] = new ConversionHistory(
+                conversion.sequence(), history.firstTerm(), Math.max(lastTerm, history.maxTerm()), diskIdentity);
     }
 
     public byte[] encodeRecords() {
         ByteBuffer buffer = ByteBuffer.allocate(terms.length * RECORD_BYTES);
         synchronized (this) {
             for (int shard = 0; shard < terms.length; shard++) {
+                ConversionHistory history = histories[shard];
                 buffer.position(shard * RECORD_BYTES)
                         .putLong(terms[shard])
                         .putLong(indexes[shard])
-                        .putLong(upgradeTerms[shard]);
+                        .putLong(history.sequence())
+                        .putLong(history.firstTerm())
+                        .putLong(history.maxTerm())
+                        .putLong(history.diskIdentity());
             }
         }
+        int bodyBytes = RECORD_BYTES - Integer.BYTES;
         for (int offset = 0; offset < buffer.capacity(); offset += RECORD_BYTES) {
-            buffer.putInt(offset + CHECKSUM_OFFSET, ~computeChecksum(buffer.array(), offset));
+            buffer.putInt(offset + bodyBytes, computeChecksum(buffer.array(), offset, bodyBytes));
         }
         return buffer.array();
     }
 
-    /** The checksum is inverted from data format 3 on, so that an earlier release skips the record after a rollback. */
-    private static boolean hasValidChecksum(byte[] encoded, int offset) {
-        int storedChecksum = ByteBuffer.wrap(encoded).getInt(offset + CHECKSUM_OFFSET);
-        int expectedChecksum = computeChecksum(encoded, offset);
-        return storedChecksum == expectedChecksum || storedChecksum == ~expectedChecksum;
+    private static Position decodeFormat2Position(byte[] encoded, int shard) {
+        ByteBuffer record = openRecord(encoded, shard, FORMAT_2_RECORD_BYTES);
+        return record == null ? new Position(0, 0) : new Position(record.getLong(), record.getLong());
     }
 
-    private static int computeChecksum(byte[] encoded, int offset) {
+    /** Returns null if the record is damaged or missing. */
+    private static @Nullable ByteBuffer openRecord(byte[] encoded, int shard, int recordBytes) {
+        ByteBuffer buffer = ByteBuffer.wrap(encoded);
+        int offset = shard * recordBytes;
+        int bodyBytes = recordBytes - Integer.BYTES;
+        return offset + recordBytes <= encoded.length
+                        && buffer.getInt(offset + bodyBytes) == computeChecksum(encoded, offset, bodyBytes)
+                ? buffer.slice(offset, bodyBytes)
+                : null;
+    }
+
+    private static int computeChecksum(byte[] encoded, int offset, int length) {
         var checksum = new CRC32C();
-        checksum.update(encoded, offset, CHECKSUM_OFFSET);
+        checksum.update(encoded, offset, length);
         return (int) checksum.getValue();
     }
 }

@@ -29,6 +29,23 @@ class UpgradeRollbackTest {
     void upgradeServesAfterTheEarlierReleaseHasServedTheCopies() {
         stopAndCopyDisks();
         upgradeAndCommit(1, 2, 3);
+        rollBackAndServe(1);
+        upgradeNodes(1, 2, 3);
+        assertThat(cluster.isEveryShardServedBy(1, 2, 3)).isTrue();
+    }
+
+    @Test
+    void upgradeServesAfterASecondRollbackToTheSameCopies() {
+        stopAndCopyDisks();
+        for (int count = 1; count <= 2; count++) {
+            upgradeAndCommit(1, 2, 3);
+            rollBackAndServe(count);
+        }
+        upgradeNodes(1, 2, 3);
+        assertThat(cluster.isEveryShardServedBy(1, 2, 3)).isTrue();
+    }
+
+    private void rollBackAndServe(long diskIdentity) {
         List<CommitWitness> witnesses =
                 cluster.nodes.stream().map(node -> node.witness).toList();
 
@@ -38,14 +55,12 @@ class UpgradeRollbackTest {
         // Release 0.1.0 neither reads nor writes the witnesses.
         for (TestNode node : cluster.nodes) {
             node.replaceDisk(copies.get(node.nodeId - 1));
+            node.disk.identity = diskIdentity;
             node.start();
         }
         cluster.runFor(20_000);
         cluster.nodes.forEach(TestNode::crash);
         cluster.nodes.forEach(node -> node.witness = witnesses.get(node.nodeId - 1));
-        upgradeNodes(1, 2, 3);
-
-        assertThat(cluster.isEveryShardServedBy(1, 2, 3)).isTrue();
     }
 
     private List<FakeStorage.Disk> stopAndCopyDisks() {
@@ -66,7 +81,8 @@ class UpgradeRollbackTest {
         for (int nodeId : nodeIds) {
             TestNode node = cluster.getNode(nodeId);
             node.witness = CommitWitness.decodeRecords(1, node.witness.encodeRecords());
-            node.witness.beginUpgrade();
+            node.witness.setConversion(new CommitWitness.Conversion(
+                    node.witness.getNextConversionSequence(), node.disk.identity, new byte[0]));
             node.start();
         }
         cluster.runFor(20_000);

@@ -79,6 +79,8 @@ class UpgradeTest {
             runShell("mkdir witnesses && cp --parents ?0/*.witness witnesses && rm -r ?0/data");
             extractArchive(dataFormat);
             runShell("cp -r witnesses/?0 .");
+            // A start of release 0.2.0 overwrites its witness file, even without a quorum.
+            runShell("rm -f ?0/wold-*-?.witness");
             startAndAssertStatus(status ->
                     !status.isServing() && status.formatText().contains("cannot prove that every commit survives"));
 

@@ -24,9 +24,6 @@ final class SimulatedApi {
     /** What the gateway takes for the current tables until it refreshes its catalog, as after a pause. */
     final Map<String, TableDefinition> staleTables = new HashMap<>();
 
-    /** If positive, the version of the gateway's catalog until it has looked up a table. */
-    long staleVersion;
-
     String invocationId;
     int firstAttemptNonce;
     ResendContext resendContext = ResendContext.UNSIGNED;
@@ -90,11 +87,6 @@ final class SimulatedApi {
                 Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, method, arguments) -> {
                     if (method.getName().equals("refresh")) {
                         staleTables.clear();
-                    }
-                    if (method.getName().equals("getTable")) {
-                        staleVersion = 0;
-                    } else if (method.getName().equals("getVersion") && staleVersion > 0) {
-                        return staleVersion;
                     }
                     return method.getName().equals("getTable") && staleTables.containsKey((String) arguments[0])
                             ? staleTables.get((String) arguments[0])

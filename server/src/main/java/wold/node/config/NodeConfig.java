@@ -99,7 +99,12 @@ public record NodeConfig(
         return markerDirectory.resolve(formatFileName("marker"));
     }
 
+    /** No earlier release knows this name, so starting one cannot erase the witness. */
     public Path getWitnessFile() {
+        return witnessDirectory.resolve(formatFileName("format3.witness"));
+    }
+
+    public Path getFormat2WitnessFile() {
         return witnessDirectory.resolve(formatFileName("witness"));
     }
 

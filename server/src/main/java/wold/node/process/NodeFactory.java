@@ -6,6 +6,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,14 +23,17 @@ import wold.node.tls.TlsReloader;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
+import wold.runtime.CommitWitness;
 import wold.runtime.Disk;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
 import wold.runtime.Versions;
 import wold.storage.FileStorage;
 import wold.storage.environment.ClusterIdFile;
+import wold.storage.environment.ConversionFile;
 import wold.storage.environment.OwnerFile;
 import wold.storage.file.Directories;
+import wold.storage.file.MappedMarker;
 import wold.transport.netty.InjectedConditions;
 import wold.transport.netty.PeerIdentity;
 import wold.transport.netty.TcpNetwork;
@@ -113,6 +117,8 @@ final class NodeFactory {
                     config.dataDirectory(),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
 
+            // Opening the storage clears a marker of release 0.1.0, which has no seal.
+            long markerIdentity = MappedMarker.readDiskIdentity(config.getMarkerFile());
             var storage = FileStorage.createEnvironment(
                     config.dataDirectory(),
                     config.getMarkerFile(),
@@ -122,12 +128,24 @@ final class NodeFactory {
             ClusterIdFile.checkClusterId(storage.disk(), config.cluster().clusterId());
             // Any priority task ends the pause between two syncs.
             cycle.addOutputStage(storage.logExecutor(), () -> {});
-            var witness = WitnessFile.openWitness(
+            var witnessFile = WitnessFile.openWitness(
                     config.getWitnessFile(),
-                    config.identity().shardCount() + 1,
-                    readDataFormat(config, storage.disk()));
+                    config.getFormat2WitnessFile(),
+                    config.identity().shardCount() + 1);
+            CommitWitness witness = witnessFile.witness;
+            if (readDataFormat(config, storage.disk()) < Versions.DATA_FORMAT) {
+                ConversionFile.writeConversion(
+                        storage.disk(),
+                        new CommitWitness.Conversion(
+                                witness.getNextConversionSequence(),
+                                Math.max(0, markerIdentity),
+                                witnessFile.format2Records));
+            }
             var node = new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
             ClusterIdFile.writeClusterId(storage.disk(), config.cluster().clusterId());
+            ConversionFile.readConversion(storage.disk()).ifPresent(witness::setConversion);
+            // After a rollback, release 0.2.0 would refuse a copy that is older than this file.
+            Files.deleteIfExists(config.getFormat2WitnessFile());
             network.setMembershipCheck(
                     identity -> findMembershipConflict(node.getMap().topology(), identity));
             return node;

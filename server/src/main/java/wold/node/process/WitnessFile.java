@@ -16,7 +16,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.node.StartupException;
 import wold.runtime.CommitWitness;
-import wold.runtime.Versions;
 import wold.storage.file.Directories;
 
 /** Stores a node's {@link CommitWitness}, on a thread of its own so that no loop waits for that file system. */
@@ -28,26 +27,31 @@ final class WitnessFile {
     private final Path path;
 
     final CommitWitness witness;
+    final byte[] format2Records;
 
     private boolean hasUnsyncedWrite;
 
-    /** {@code dataFormat} is that of the data directory before its conversion. */
-    WitnessFile(Path path, int groupCount, int dataFormat) throws IOException {
+    /** Imports {@code format2Path}, the file of release 0.2.0, if it exists. That file can then be deleted. */
+    WitnessFile(Path path, Path format2Path, int groupCount) throws IOException {
         this.path = path;
         Directories.createDirectories(path.toAbsolutePath().resolveSibling(""));
         FileChannel.open(path, CREATE, WRITE).close();
         witness = CommitWitness.decodeRecords(groupCount, Files.readAllBytes(path));
-        if (dataFormat < Versions.DATA_FORMAT) {
-            witness.beginUpgrade();
+        format2Records = Files.exists(format2Path) ? Files.readAllBytes(format2Path) : new byte[0];
+        if (format2Records.length > 0) {
+            witness.importFormat2Records(format2Records);
+            // The previous process may have crashed before its sync.
+            hasUnsyncedWrite = true;
+            writeChanges(true);
         }
     }
 
     /** Reads or creates the file, and keeps it up to date until the process ends. */
-    static CommitWitness openWitness(Path path, int groupCount, int dataFormat) {
+    static WitnessFile openWitness(Path path, Path format2Path, int groupCount) {
         try {
-            var file = new WitnessFile(path, groupCount, dataFormat);
+            var file = new WitnessFile(path, format2Path, groupCount);
             Thread.ofPlatform().name("witness").daemon().start(file::writePeriodically);
-            return file.witness;
+            return file;
         } catch (IOException exception) {
             throw new StartupException(
                     "cannot open the witness file " + path + "; set witness_directory to a writable directory that"

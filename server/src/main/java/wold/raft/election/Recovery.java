@@ -222,7 +222,11 @@ public final class Recovery {
     private void discardOutdatedReplies() {
         for (var entry : new TreeMap<>(repliesByNodeId).entrySet()) {
             int nodeId = entry.getKey();
-            if (group.storage.getDiskEpoch(nodeId).recovered()
+            // That sender would ignore the notice, and its reply makes this replica obsolete.
+            boolean isSuperseded = group.log.getLastIndex() > 0
+                    && Generations.isLaterGeneration(entry.getValue().term(), group.getTerm());
+            if (!isSuperseded
+                    && group.storage.getDiskEpoch(nodeId).recovered()
                             > entry.getValue()
                                     .diskEpochs()
                                     .getOrDefault(nodeId, DiskEpoch.NONE)

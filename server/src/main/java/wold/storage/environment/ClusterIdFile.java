@@ -2,11 +2,9 @@ package wold.storage.environment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.ByteReader;
 import wold.runtime.Disk;
-import wold.runtime.StorageException;
 import wold.storage.format.Envelope;
 
 /**
@@ -31,35 +29,18 @@ public final class ClusterIdFile {
 
     /** Runs after the disk has been formatted, and before any replica uses it. */
     public static void writeClusterId(Disk disk, String clusterId) {
-        boolean isMissing = readClusterId(disk) == null;
-        try (Disk.File file = disk.openFile(NAME)) {
-            if (isMissing) {
-                file.truncate(0);
-                file.write(
-                        ByteBuffer.wrap(
-                                Envelope.appendChecksum(Envelope.begin(VERSION).writeBytes(clusterId.getBytes(UTF_8)))),
-                        0);
+        if (readClusterId(disk) == null) {
+            EnvelopeFile.writeBody(disk, NAME, Envelope.begin(VERSION).writeBytes(clusterId.getBytes(UTF_8)));
+        } else {
+            // The process that wrote it may have crashed before its sync.
+            try (Disk.File file = disk.openFile(NAME)) {
+                file.sync();
             }
-            file.sync();
         }
     }
 
-    /** Returns null for a missing or damaged file. An unreadable one is deleted, so that its successor gets another block. */
     private static @Nullable String readClusterId(Disk disk) {
-        if (!disk.listFiles().contains(NAME)) {
-            return null;
-        }
-        try (Disk.File file = disk.openFile(NAME)) {
-            byte[] content = new byte[(int) Math.min(file.getSize(), MAX_BYTES)];
-            file.read(ByteBuffer.wrap(content), 0);
-            ByteReader body = Envelope.open(content, "file " + NAME, VERSION);
-            return body == null ? null : new String(body.readBytes(), UTF_8);
-        } catch (StorageException e) {
-            if (e.getKind() != StorageException.Kind.CORRUPT) {
-                throw e;
-            }
-            disk.deleteFile(NAME);
-            return null;
-        }
+        ByteReader body = EnvelopeFile.readBody(disk, NAME, VERSION, MAX_BYTES);
+        return body == null ? null : new String(body.readBytes(), UTF_8);
     }
 }

@@ -11,6 +11,8 @@ import wold.transaction.protocol.Position;
  */
 public record AttemptRecords(List<Begin> begins, List<Vote> votes, boolean truncated) {
     /**
+     * An attempt at its coordinator.
+     *
      * @param tokenDigest in hexadecimal
      * @param shards the participants, in ascending order
      * @param voteIds one for each of {@code shards} if the attempt has committed, and otherwise none
