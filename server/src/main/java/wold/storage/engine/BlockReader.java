@@ -2,6 +2,8 @@ package wold.storage.engine;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and reads the blocks of a sorted file. Its buffers are reused from file to file. One thread at a time calls it. */
@@ -85,12 +87,24 @@ final class BlockReader {
 
     /** Returns the number of offsets for which {@link #readBlockAt} reads the current block. */
     long getBlockSpan(SortedFile file) {
-        long sectionEnd = sectionIndex + 1 < file.getSectionCount()
-                ? file.footer.sectionOffsets()[sectionIndex + 1]
-                : file.descriptor.footerOffset();
+
         return blockIndex + 1 < getBlockCount()
                 ? getBlockEnd(blockIndex) - getBlockStart(blockIndex)
-                : sectionEnd - getBlockOffset(file);
+                : getSectionEnd(file) - getBlockOffset(file);
+    }
+
+    /** Returns the offset of each block of the current section, and then that of the section's end. */
+    LongStream listBlockBounds(SortedFile file) {
+        long sectionOffset = file.footer.sectionOffsets()[sectionIndex];
+        return LongStream.concat(
+                IntStream.range(0, getBlockCount()).mapToLong(index -> sectionOffset + getBlockStart(index)),
+                LongStream.of(getSectionEnd(file)));
+    }
+
+    private long getSectionEnd(SortedFile file) {
+        return sectionIndex + 1 < file.getSectionCount()
+                ? file.footer.sectionOffsets()[sectionIndex + 1]
+                : file.descriptor.footerOffset();
     }
 
     /** Reads the next block for a {@code direction} of 1 and the previous for -1. Returns false if there is none. */

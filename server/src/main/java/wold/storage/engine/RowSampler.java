@@ -8,7 +8,6 @@ import wold.runtime.SizeEstimate;
 
 /** Samples a key range by file offset, so that the estimate does not depend on the distribution of its keys. */
 final class RowSampler {
-    private static final int ROWS_PER_BLOCK = 2;
 
     /** The blocks of one file that overlap {@code range}. */
     private record Extent(int fileIndex, KeyRange range, long startOffset, long endOffset) {}
@@ -42,7 +41,7 @@ final class RowSampler {
         for (Extent extent : extents) {
             for (long offset = extent.startOffset; offset < extent.endOffset; offset += strideBytes) {
                 long byteCount = Math.min(strideBytes, extent.endOffset - offset);
-                sampleBlock(extent, offset + estimate.drawOffset(byteCount), byteCount);
+                sampleSection(extent, offset + estimate.drawOffset(byteCount), byteCount);
             }
         }
     }
@@ -64,20 +63,35 @@ final class RowSampler {
         return extents;
     }
 
-    /** The block at {@code offset} stands for {@code byteCount} bytes of the file. */
-    private void sampleBlock(Extent extent, long offset, long byteCount) {
+    /**
+     * Samples the block at {@code offset} and a uniformly drawn block of its section, which together stand for {@code byteCount} bytes
+     * of the file. The first favors large rows, which dominate the size, and the second small ones, which dominate the count.
+     */
+    private void sampleSection(Extent extent, long offset, long byteCount) {
         SortedFile file = files.get(extent.fileIndex).file();
-        List<LiveFile> newerFiles = files.subList(extent.fileIndex + 1, files.size());
         reader.readBlockAt(file, offset);
+        long[] bounds = reader.listBlockBounds(file)
+                .filter(bound -> bound >= extent.startOffset && bound <= extent.endOffset)
+                .toArray();
+        int blockCount = bounds.length - 1;
+        double meanSpan = (double) (bounds[blockCount] - bounds[0]) / blockCount;
+        sampleRow(extent, byteCount / (reader.getBlockSpan(file) + meanSpan));
+        reader.readBlockAt(file, bounds[(int) estimate.drawOffset(blockCount)]);
+        sampleRow(extent, byteCount / (reader.getBlockSpan(file) + meanSpan));
+    }
+
+    /** Samples one row of the current block, which stands for {@code blockWeight} blocks. */
+    private void sampleRow(Extent extent, double blockWeight) {
         int startIndex = reader.block.findLowerBound(extent.range.start());
         int rowCount = reader.block.findLowerBound(extent.range.end()) - startIndex;
-        double weight = (double) byteCount / reader.getBlockSpan(file) * rowCount / ROWS_PER_BLOCK;
-        for (int count = 0; rowCount > 0 && count < ROWS_PER_BLOCK; count++) {
-            int rowIndex = startIndex + (int) estimate.drawOffset(rowCount);
-            byte[] key = reader.block.copyKey(rowIndex);
-            boolean isSuperseded =
-                    isBuffered.test(key) || engineReader.findNewestFile(newerFiles, lookupReader, key) != null;
-            estimate.addSample(weight, isSuperseded ? null : reader.block.copyValue(rowIndex));
+        if (rowCount == 0) {
+            return;
         }
+        int rowIndex = startIndex + (int) estimate.drawOffset(rowCount);
+        byte[] key = reader.block.copyKey(rowIndex);
+        List<LiveFile> newerFiles = files.subList(extent.fileIndex + 1, files.size());
+        boolean isSuperseded =
+                isBuffered.test(key) || engineReader.findNewestFile(newerFiles, lookupReader, key) != null;
+        estimate.addSample(blockWeight * rowCount, isSuperseded ? null : reader.block.copyValue(rowIndex));
     }
 }
