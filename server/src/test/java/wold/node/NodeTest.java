@@ -131,7 +131,9 @@ class NodeTest {
                 conflictCount.incrementAndGet();
                 return false;
             }
-            return !(result.get() instanceof Result.InProgress || result.get() instanceof Result.Refused);
+            return !(result.get() instanceof Result.InProgress
+                    || result.get() instanceof Result.Unknown
+                    || result.get() instanceof Result.Refused);
         });
         assertThat(result.get()).isInstanceOf(Result.Committed.class);
     }

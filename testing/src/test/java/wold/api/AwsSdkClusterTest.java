@@ -43,13 +43,13 @@ import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
 import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
 import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
 import software.amazon.awssdk.services.dynamodb.model.IdempotentParameterMismatchException;
+import software.amazon.awssdk.services.dynamodb.model.InternalServerErrorException;
 import software.amazon.awssdk.services.dynamodb.model.KeySchemaElement;
 import software.amazon.awssdk.services.dynamodb.model.KeysAndAttributes;
 import software.amazon.awssdk.services.dynamodb.model.ResourceNotFoundException;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
 import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
-import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
 import software.amazon.awssdk.services.dynamodb.model.WriteRequest;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -179,7 +179,7 @@ class AwsSdkClusterTest {
     }
 
     @Test
-    void answersInProgressWithoutMajorityAndAppliesTheTokenOnceAfterwards() throws Exception {
+    void answersUnknownWithoutMajorityAndAppliesTheTokenOnceAfterwards() throws Exception {
         openAccount("stalled");
         TransactWriteItemsRequest purchase = createPurchase("stalled", 30, "token-3");
         // The pause happens as the request leaves, before the node can notice that it has no majority.
@@ -195,7 +195,8 @@ class AwsSdkClusterTest {
                         }));
         try {
             assertThatThrownBy(() -> client.transactWriteItems(purchase))
-                    .isInstanceOf(TransactionInProgressException.class);
+                    .isInstanceOf(InternalServerErrorException.class)
+                    .hasMessageContaining("outcome of this request is unknown");
         } finally {
             List.of("b0", "c0").forEach(cluster::resumeNode);
             cluster.waitUntilServing();

@@ -1,6 +1,7 @@
 package wold.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.FINALIZE_ACKNOWLEDGEMENT;
 import static wold.simulation.Scenario.NEIGHBOR_SHARD;
 import static wold.simulation.Scenario.NOTICE;
@@ -85,6 +86,26 @@ class DeposedLeaderTest {
         assertThat(readAtOldLeader()).isEmpty();
     }
 
+    /** The old leader starts an attempt for the first resend, which the second one finds running. */
+    @Test
+    void reportsNoTokenAsInProgressThatItsSuccessorCommitted() {
+        SimulatedMachine coordinator = scenario.getLeader(COORDINATOR_SHARD);
+        electSuccessor(COORDINATOR_SHARD, cluster.listSite(SITE_C).getLast());
+        Write write = scenario.createTransaction(scenario.createKey(COORDINATOR_SHARD));
+        scenario.simulation.repeatUntil(
+                Result.Committed.class,
+                scenario.getLeader(COORDINATOR_SHARD)::equals,
+                (loop, answer) -> scenario.client.sendWrite(loop, write, answer));
+
+        var results = new ArrayList<Result>();
+        for (int count = 0; count < 2; count++) {
+            cluster.connectClient(0, coordinator::equals, loop -> scenario.client.sendWrite(loop, write, results::add));
+        }
+        scenario.waitUntil("both resends are answered", () -> results.size() == 2);
+
+        assertThat(results).isSubsetOf(new Result.Unknown(), new Result.Committed());
+    }
+
     /** The no vote could be overwritten and the yes vote commit, and then the gateway would report the notice. */
     @Test
     void releasesOnlyOnADurableNoAfterACommitNotice() {
@@ -135,13 +156,18 @@ class DeposedLeaderTest {
     }
 
     /** The old leader keeps serving, and still reaches {@code gateway}. */
-    private void commitWriteAtSuccessor(SimulatedMachine gateway) {
+    private void electSuccessor(int shard, SimulatedMachine gateway) {
+        SimulatedMachine leader = scenario.getLeader(shard);
         // The followers suspect the leader, which still receives their heartbeats.
         cluster.addPartition(
-                (sender, receiver) -> sender.equals(oldLeader) && receiver.site != SITE_A && !receiver.equals(gateway));
+                (sender, receiver) -> sender.equals(leader) && receiver.site != SITE_A && !receiver.equals(gateway));
         cluster.network.addFilter((_, receiver, type, _) ->
-                receiver.equals(oldLeader) && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
-        scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(REMOTE_SHARD).site == SITE_B);
+                receiver.equals(leader) && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.waitUntil("site b elects a leader", () -> scenario.getLeader(shard).site == SITE_B);
+    }
+
+    private void commitWriteAtSuccessor(SimulatedMachine gateway) {
+        electSuccessor(REMOTE_SHARD, gateway);
         // Through another gateway, the write could first reach the old leader, whose tail would then never commit.
         Write write = scenario.createPlainWrite(key);
         scenario.simulation.repeatUntil(

@@ -49,7 +49,10 @@ class FailuresAtScaleTest {
         scenario.sendUntilFault(SITE_C, write, "coordinator.afterVotesDurable", Scenario::killMachine);
         scheduler.runFor(11 * MINUTE);
         assertThat(scenario.getMarkCount()).isPositive();
-        assertThat(scenario.sendOnce(SITE_C, write)).isEqualTo(new Result.InProgress());
+        var prepareCount = scenario.countMessages(Scenario.PREPARE);
+        // The first coordinator's notice may have reported the commit.
+        assertThat(scenario.sendOnce(SITE_C, write)).isEqualTo(new Result.Unknown());
+        assertThat(prepareCount).as("Prepares of a second attempt").hasValue(0);
         passQueries.run();
         scenario.commitWrite(SITE_B, write);
         scheduler.runFor(9 * MINUTE);

@@ -175,7 +175,9 @@ public final class RequestRouter {
             pending.outstanding = false;
             return;
         }
-        boolean unsettled = result instanceof Result.InProgress || result instanceof Result.Refused;
+        boolean unsettled = result instanceof Result.Unknown
+                || result instanceof Result.InProgress
+                || result instanceof Result.Refused;
         if (unsettled && pending.mayHaveStarted && isWrite(pending.request)) {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
             // A leader that has refused the request gets it again only after the resend interval.
@@ -188,7 +190,8 @@ public final class RequestRouter {
 
     public void handleRetry(int senderId, Message.Retry retry) {
         PendingRequest pending = findRequest(retry.requestId());
-        if (pending != null && retry.mayHaveStarted()) {
+        // A sender that still leads has committed the abandonment of an attempt.
+        if (pending != null && retry.mayHaveStarted() && retry.leaderId() == senderId) {
             pending.hasUndecidedAttempt = true;
         }
         if (pending == null || !pending.outstanding || retry.sendCount() != pending.sendCount) {
@@ -441,11 +444,9 @@ public final class RequestRouter {
         if (!isWrite(pending.request) || !(pending.outstanding || pending.mayHaveStarted)) {
             return new Result.Refused(router.canReachMajority() ? Result.Cause.TIMEOUT : Result.Cause.NO_MAJORITY);
         }
-        // The outcome of a token can be minutes old, and its replay lost. That cannot happen with a leader on this
-        // node.
-        boolean isUndecided =
-                pending.hasUndecidedAttempt || (pending.outstanding && pending.targetId == services.context.nodeId());
-        return isUndecided && (pending.request instanceof Request.Submit || pending.request instanceof Request.Revoke)
+        // The outcome of a token can be minutes old, and its replay lost, or unknown to a deposed leader.
+        return pending.hasUndecidedAttempt
+                        && (pending.request instanceof Request.Submit || pending.request instanceof Request.Revoke)
                 ? new Result.InProgress()
                 : new Result.Unknown();
     }

@@ -134,7 +134,10 @@ public final class Coordinator {
         services.reachFaultPoint("coordinator.afterBeginAppended");
     }
 
-    /** Answers a resent token with the attempt's outcome, or with "in progress" if that takes too long. */
+    /**
+     * Answers a resent token with the attempt's outcome. If that takes too long, the answer is "in progress" only if neither a notice
+     * nor the leader of another term can have reported the outcome, and otherwise "unknown".
+     */
     void addCaller(Attempt attempt, Caller caller) {
         if (attempt.hasFinalOutcome() && attempt.outcome instanceof Outcome.Final(Result result)) {
             attempt.leader.sendReply(caller, services.admission.admitReplay(result));
@@ -144,11 +147,20 @@ public final class Coordinator {
             attempt.otherCallers = new ArrayList<>();
         }
         attempt.otherCallers.add(caller);
+        boolean mayBeReported = attempt.isNoticeSent() || attempt.term != attempt.leader.term;
         services.timers.scheduleTask(services.settings.markWaitMillis(), () -> {
-            if (!attempt.otherCallers.isEmpty() && attempt.otherCallers.remove(caller)) {
-                attempt.leader.sendReply(caller, new Result.InProgress());
+            if (mayBeReported) {
+                answerWaitingCaller(attempt, caller, new Result.Unknown());
+            } else if (attempt.leader.isServing() && attempt.otherCallers.contains(caller)) {
+                attempt.leader.awaitConfirmation(() -> answerWaitingCaller(attempt, caller, new Result.InProgress()));
             }
         });
+    }
+
+    private static void answerWaitingCaller(Attempt attempt, Caller caller, Result result) {
+        if (!attempt.otherCallers.isEmpty() && attempt.otherCallers.remove(caller)) {
+            attempt.leader.sendReply(caller, result);
+        }
     }
 
     public void inspectAttempt(ShardLeader leader, Caller caller, Request.Inspect inspect) {
