@@ -106,7 +106,14 @@ class ItemExpiryTest {
     }
 
     @Test
-    @ExpectedToFail("L13: a busy loop reads 5,000 unexpired items per second, so the lag grows with the table")
+    @ExpectedToFail(
+            "L13: a nearly saturated loop reads 5,000 unexpired items per second, so the lag grows with the table")
+    void deletesExpiredItemsOfALargeTableOnANearlySaturatedLoop() {
+        cluster.cpuPerReplica = 0.9 / 2 / cluster.countReplicas(1);
+        assertLargeTableExpiresWithinTwoPassIntervals();
+    }
+
+    @Test
     void deletesExpiredItemsOfALargeTableOnABusyLoop() {
         cluster.cpuPerReplica = 0.7 / 2 / cluster.countReplicas(1);
         assertLargeTableExpiresWithinTwoPassIntervals();

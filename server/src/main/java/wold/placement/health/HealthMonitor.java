@@ -33,7 +33,7 @@ public final class HealthMonitor {
     /** Beyond {@link #MAX_QUICK_QUEUEING_NANOS}, the time of a CPU-bound loop without refusals counts this many times less. */
     private static final int QUEUEING_DIVISOR = 8;
 
-    private static final int MAX_LIGHT_LOAD_PERCENT = 50;
+    private static final int MAX_LIGHT_LOAD_PERCENT = 80;
 
     private final ControlContext context;
     private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
