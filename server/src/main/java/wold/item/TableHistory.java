@@ -22,12 +22,26 @@ public record TableHistory(
     /** The resolution of a date, plus the time in which an undelayed request arrives. */
     private static final long EQUAL_DATE_WINDOW_MILLIS = 1_500;
 
+    /** A restore's wait of 660 s exceeds the retention of a token by this time. */
+    private static final long RESTORE_MARGIN_SECONDS = 25;
+
     /** Returns whether a request may have been sent before the table got its name. An unsigned one has a negative {@code signedSeconds}. */
     public boolean mayPrecedeActivation(long arrivalMillis, long signedSeconds) {
         long ageMillis = arrivalMillis - activationMillis;
         long minSignedSeconds = activationSignedSeconds + (ageMillis < EQUAL_DATE_WINDOW_MILLIS ? 0 : 1);
-        return ageMillis < 0
-                || (ageMillis < MAX_REQUEST_DELAY_MILLIS && signedSeconds >= 0 && signedSeconds < minSignedSeconds);
+        return ageMillis < 0 || isDatedBefore(minSignedSeconds, arrivalMillis, signedSeconds);
+    }
+
+    /** Returns whether a write may be a delayed resend of one that the table's backup has, and whose record is in another cluster. */
+    public boolean mayRepeatRestoredWrite(long arrivalMillis, long signedSeconds) {
+        return restored
+                && isDatedBefore(activationSignedSeconds - RESTORE_MARGIN_SECONDS, arrivalMillis, signedSeconds);
+    }
+
+    private boolean isDatedBefore(long minSignedSeconds, long arrivalMillis, long signedSeconds) {
+        return arrivalMillis - activationMillis < MAX_REQUEST_DELAY_MILLIS
+                && signedSeconds >= 0
+                && signedSeconds < minSignedSeconds;
     }
 
     public TableHistory withNextSettingsVersion() {

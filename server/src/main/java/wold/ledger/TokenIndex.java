@@ -5,7 +5,8 @@ import wold.runtime.Invariants;
 
 /**
  * An off-heap linear-probing table from a token to the offset of its newest record. Nothing is ever deleted: a slot
- * that points below the queue's head is stale, and the ledger replaces the whole index when it is full.
+ * that points below the queue's head is stale, and the ledger replaces the whole index when it is full. A record that had
+ * expired before its token's next one keeps a later slot of the probe sequence.
  */
 final class TokenIndex {
     static final long NOT_FOUND = -1;
@@ -17,6 +18,7 @@ final class TokenIndex {
     private final WordQueue records;
     private final long[] pageAddresses;
     private final int slotCount;
+    private final long retentionMillis;
     private final long baseOffset;
     /** A slot holds {@code offset - baseOffset} under this mask and hash bits above it; 0 is an empty slot. */
     private final int offsetMask;
@@ -29,13 +31,14 @@ final class TokenIndex {
     private int prefetchSum;
 
     /** Creates an empty index with room for the queue's {@code recordCount} records and about as many more. */
-    TokenIndex(LedgerPagePool pool, WordQueue records, long recordCount) {
+    TokenIndex(LedgerPagePool pool, WordQueue records, long recordCount, long retentionMillis) {
         long wordCount = records.getTail() - records.getHead();
         if (wordCount >= Integer.MAX_VALUE / 2) {
             throw Invariants.createViolation("one shard's ledger has wordCount=%d, above the index limit", wordCount);
         }
         this.pool = pool;
         this.records = records;
+        this.retentionMillis = retentionMillis;
         pageAddresses = new long[(int) (recordCount * 3 / PAGE_SLOTS) + 1];
         for (int page = 0; page < pageAddresses.length; page++) {
             pageAddresses[page] = pool.allocatePage();
@@ -75,14 +78,39 @@ final class TokenIndex {
     }
 
     long findOffset(long tokenHigh, long tokenLow) {
-        int slot = UnsafeApi.getInt(findSlotAddress(tokenHigh, tokenLow));
+        return readOffset(findSlotIndex(tokenHigh, tokenLow, getHomeIndex(tokenLow)));
+    }
+
+    /** Returns the lowest offset among the token's newest record and those that expired before a newer one. */
+    long findOldestOffset(long tokenHigh, long tokenLow) {
+        int index = findSlotIndex(tokenHigh, tokenLow, getHomeIndex(tokenLow));
+        long oldestOffset = readOffset(index);
+        for (; readOffset(index) != NOT_FOUND; index = findSlotIndex(tokenHigh, tokenLow, getNextIndex(index))) {
+            oldestOffset = Math.min(oldestOffset, readOffset(index));
+        }
+        return oldestOffset;
+    }
+
+    private long readOffset(int index) {
+        int slot = UnsafeApi.getInt(getSlotAddress(index));
         return slot == 0 ? NOT_FOUND : baseOffset + (slot & offsetMask);
     }
 
     /** Points the token of the record at {@code offset} to that record. */
     private void indexRecord(long offset) {
         long tokenLow = records.getWord(offset + 1);
-        long address = findSlotAddress(records.getWord(offset), tokenLow);
+        long tokenHigh = records.getWord(offset);
+        int index = findSlotIndex(tokenHigh, tokenLow, getHomeIndex(tokenLow));
+        long address = getSlotAddress(index);
+        long previousOffset = readOffset(index);
+        if (previousOffset != NOT_FOUND
+                && TokenLedger.getExpiryMillis(records, previousOffset) + retentionMillis
+                        <= TokenLedger.getExpiryMillis(records, offset)) {
+            while (UnsafeApi.getInt(getSlotAddress(index)) != 0) {
+                index = getNextIndex(index);
+            }
+            UnsafeApi.putInt(getSlotAddress(index), UnsafeApi.getInt(address));
+        }
         usedSlotCount++;
         UnsafeApi.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
     }
@@ -109,23 +137,26 @@ final class TokenIndex {
         return pageAddresses[index / PAGE_SLOTS] + (long) (index % PAGE_SLOTS) * Integer.BYTES;
     }
 
-    /** Returns the address of the token's live slot, or else of the empty slot that ends its probe sequence. */
-    private long findSlotAddress(long tokenHigh, long tokenLow) {
-        int index = getHomeIndex(tokenLow);
+    /** Returns the index of the token's next live slot, or else of the empty slot that ends its probe sequence. */
+    private int findSlotIndex(long tokenHigh, long tokenLow, int startIndex) {
+        int index = startIndex;
         while (true) {
-            long address = getSlotAddress(index);
-            int slot = UnsafeApi.getInt(address);
+            int slot = UnsafeApi.getInt(getSlotAddress(index));
             if (slot == 0) {
-                return address;
+                return index;
             }
             long offset = baseOffset + (slot & offsetMask);
             if (((slot ^ (int) tokenLow) & ~offsetMask) == 0
                     && offset >= records.getHead()
                     && records.getWord(offset) == tokenHigh
                     && records.getWord(offset + 1) == tokenLow) {
-                return address;
+                return index;
             }
-            index = index + 1 == slotCount ? 0 : index + 1;
+            index = getNextIndex(index);
         }
+    }
+
+    private int getNextIndex(int index) {
+        return index + 1 == slotCount ? 0 : index + 1;
     }
 }

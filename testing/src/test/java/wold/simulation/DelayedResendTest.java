@@ -25,6 +25,9 @@ class DelayedResendTest {
     private static final String UPDATE =
             "{" + KEY + ",'UpdateExpression':'ADD n :n','ExpressionAttributeValues':{':n':{'N':'1'}}}";
 
+    private static final String TRANSACTION =
+            "{'ClientRequestToken':'token','TransactItems':[{'Update':" + UPDATE.formatted("transaction") + "}]}";
+
     /** The date that a record stores wraps around within the ten minutes. */
     private static final long START_SECONDS = (1L << 31) - 400;
 
@@ -67,14 +70,56 @@ class DelayedResendTest {
 
     @Test
     @ExpectedToFail(
-            value = "L34: a revocation replaces the expired record of a commit",
-            withExceptions = IllegalStateException.class)
+            value = "L34: a node whose wall clock lags accepts a signature that is older than every record",
+            withExceptions = AssertionError.class)
+    void appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded() {
+        sendFirstWrites(0);
+        sendWrites(1_300, 599, 0);
+        assertWriteCounts(1);
+    }
+
+    /** The backup of another cluster may have the first request's write, of which this cluster has no record. */
+    @ParameterizedTest
+    @ValueSource(strings = {"UpdateItem", "TransactWriteItems", "BatchWriteItem"})
+    void refusesAWriteThatWasSignedBeforeARestoresWaitEnded(String operation) {
+        String body = switch (operation) {
+            case "UpdateItem" -> UPDATE.formatted("plain");
+            case "TransactWriteItems" -> TRANSACTION;
+            default -> "{'RequestItems':{'accounts':[{'PutRequest':{'Item':{'k':{'S':'batch'}}}}]}}";
+        };
+        String stagingName = "accounts.restoring-0123456789abcdef";
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(stagingName));
+        api.resendContext = new ResendContext(START_SECONDS + 660, 0);
+        api.sendSuccessfulRequest(
+                "PublishTables", "{'Tables':[{'TableName':'accounts','StagingTableName':'" + stagingName + "'}]}");
+
+        api.resendContext = new ResendContext(START_SECONDS + 599, 0);
+        assertThat(SimulatedApi.getErrorType(api.sendRequest(operation, body))).isEqualTo("ServiceUnavailable");
+        assertThat(api.sendSuccessfulRequest("Scan", "{'TableName':'accounts'}")
+                        .path("Items")
+                        .size())
+                .isZero();
+
+        api.resendContext = new ResendContext(START_SECONDS + 640, 0);
+        api.sendSuccessfulRequest(operation, body);
+    }
+
+    @Test
     void replaysACommitToADelayedResendAfterALateCancellation() {
         sendFirstWrites(0);
         scenario.scheduler.runFor(650 * SECOND);
         api.resendContext = new ResendContext(START_SECONDS + 650, 0);
-        api.sendSuccessfulRequest("CancelTransaction", "{'ClientRequestToken':'token'}");
+        for (int count = 0; count < 2; count++) {
+            assertThat(api.sendRequest("CancelTransaction", "{'ClientRequestToken':'token'}")
+                            .path("Revoked")
+                            .asBoolean())
+                    .isTrue();
+        }
         sendWrites(660, 599, 0);
+        api.resendContext = new ResendContext(START_SECONDS + 660, 0);
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("TransactWriteItems", TRANSACTION)))
+                .as("a reuse of the revoked token")
+                .isEqualTo("TransactionCanceledException");
         assertWriteCounts(1);
     }
 
@@ -97,9 +142,16 @@ class DelayedResendTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L43: a coordinator that lacks a vote cannot know that the notices reported the commit",
-            withExceptions = AssertionError.class)
+    void reportsATokenAsInProgressBeforeItsOutcomeCanHaveBeenReported() {
+        Write write = scenario.createTransaction(scenario.createKey(Scenario.REMOTE_SHARD));
+        scenario.dropMessages(Scenario.PREPARE);
+        scenario.sendUntilFault(Scenario.SITE_B, write, "coordinator.afterBeginAppended", _ -> {});
+        long sendNanos = scenario.scheduler.getNanos();
+        assertThat(scenario.sendOnce(SITE_A, write)).isEqualTo(new Result.InProgress());
+        assertThat(scenario.scheduler.getNanos() - sendNanos).isLessThan(400 * MILLISECOND);
+    }
+
+    @Test
     void doesNotReportACommittedTokenAsInProgressIfItsCoordinatorLacksAVote() {
         Write write = scenario.createTransaction(scenario.createKey(Scenario.REMOTE_SHARD));
         var noticeCount = scenario.countMessages(Scenario.NOTICE);
@@ -123,9 +175,7 @@ class DelayedResendTest {
         api.resendContext = new ResendContext(START_SECONDS + signedSeconds, delayMillis);
         api.invocationId = "call";
         api.sendSuccessfulRequest("UpdateItem", UPDATE.formatted("plain"));
-        api.sendSuccessfulRequest(
-                "TransactWriteItems",
-                "{'ClientRequestToken':'token','TransactItems':[{'Update':" + UPDATE.formatted("transaction") + "}]}");
+        api.sendSuccessfulRequest("TransactWriteItems", TRANSACTION);
     }
 
     private void assertWriteCounts(int expectedCount) {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.transaction.protocol.ResendContext;
 
 /** A request waits in a paused gateway or in the network while its table is deleted and created again. */
@@ -78,6 +79,18 @@ class DelayedTableRequestTest {
         // A forked process starts a new call with the same invocation id.
         signRequests(102, "delete");
         sendSuccessfulRequest("DeleteTable", TABLE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L17: the only request of a call, from a clock that is ahead, is identical to a new one",
+            withExceptions = AssertionError.class)
+    void keepsNewerTableAfterTheOnlyRequestOfAClientWhoseClockIsAhead() {
+        signRequests(2, "create");
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        signRequests(100, "delete");
+        api.sendRequest("DeleteTable", TABLE);
+        sendSuccessfulRequest("Scan", TABLE);
     }
 
     @Test

@@ -44,6 +44,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     private Digest payload;
     private boolean triedInheritedPayload;
+    private boolean mayRepeatRestoredWrite;
 
     /** The answer, unless the token has an outcome, if the actions do not fit the current tables or validation rules. */
     private @Nullable Rejection rejection;
@@ -136,6 +137,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     private void bindOperation(KeySchema schema, Operation operation) {
         operations.add(operation);
+        mayRepeatRestoredWrite |= call.mayRepeatRestoredWrite(schema);
         if (WritePrograms.isWrite(operation.program())) {
             restorePoints.add(schema.getTable().history().restorePoint());
         }
@@ -199,7 +201,9 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     @Override
     public void run() {
-        if (rejection == null) {
+        if (mayRepeatRestoredWrite) {
+            call.sendResponse(Failures.SIGNED_BEFORE_RESTORE);
+        } else if (rejection == null) {
             call.releaseInput(this::rebindTables);
             if (capacityDetail.isRequested()) {
                 operations.forEach(operation -> WritePrograms.requireOldItemSize(operation.program()));

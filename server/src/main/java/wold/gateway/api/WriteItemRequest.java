@@ -76,6 +76,10 @@ final class WriteItemRequest implements Runnable {
 
     @Override
     public void run() {
+        if (call.mayRepeatRestoredWrite(body.write().schema())) {
+            call.sendResponse(Failures.SIGNED_BEFORE_RESTORE);
+            return;
+        }
         Operation operation = body.write().operation();
         if (body.capacityDetail().isRequested()) {
             WritePrograms.requireOldItemSize(operation.program());

@@ -48,7 +48,7 @@ public final class TokenRequests {
             }
             return;
         }
-        LedgerEntry entry = tokens.findEntry(leader, submit.token(), submit.resendContext());
+        LedgerEntry entry = findSubmitEntry(leader, submit);
         if (entry == null) {
             startAttempt(leader, caller, submit, null);
             return;
@@ -74,6 +74,20 @@ public final class TokenRequests {
         } else {
             attempt.leader.sendReply(caller, refusal);
         }
+    }
+
+    /** A revocation after the expiry of a commit does not hide that commit from a resend that left before the expiry. */
+    private @Nullable LedgerEntry findSubmitEntry(ShardLeader leader, Request.Submit submit) {
+        ResendContext context = submit.resendContext();
+        LedgerEntry entry = tokens.findEntry(leader, submit.token(), context);
+        if (entry == null || !(decodeInlineOutcome(entry) instanceof Outcome.Final(Result.Revoked _))) {
+            return entry;
+        }
+        LedgerEntry oldest = tokens.findOldestEntry(leader, submit.token(), context);
+        boolean isResendOfCommit = oldest != null
+                && decodeInlineOutcome(oldest) instanceof Outcome.Final(Result.Committed _)
+                && hasPayload(submit, oldest.payload());
+        return isResendOfCommit ? oldest : entry;
     }
 
     public void handleDescribe(ShardLeader leader, Caller caller, Request.Describe describe) {

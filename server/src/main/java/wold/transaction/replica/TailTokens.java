@@ -53,7 +53,17 @@ public final class TailTokens {
     /** Returns an expired entry only to a request that may have been sent before the expiry. */
     public @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token, ResendContext context) {
         UnappliedRecord unapplied = findUnapplied(leader, token);
-        LedgerEntry entry = unapplied != null ? unapplied.entry : leader.ledger.findEntry(token);
+        return filterExpiredEntry(
+                leader, unapplied != null ? unapplied.entry : leader.ledger.findEntry(token), context);
+    }
+
+    /** Like {@link #findEntry}, for the applied entry of {@link TokenLedger#findOldestEntry}. */
+    public @Nullable LedgerEntry findOldestEntry(ShardLeader leader, Digest token, ResendContext context) {
+        return filterExpiredEntry(leader, leader.ledger.findOldestEntry(token), context);
+    }
+
+    private @Nullable LedgerEntry filterExpiredEntry(
+            ShardLeader leader, @Nullable LedgerEntry entry, ResendContext context) {
         boolean isValid = entry != null
                 && (leader.ledger.getClockMillis() - context.delayMillis() < entry.expiryMillis()
                         || entry.origin().mayBeWithinWindow(context.signedSeconds(), retentionMillis));
