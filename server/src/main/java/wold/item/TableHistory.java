@@ -19,31 +19,6 @@ public record TableHistory(
     /** Twice the time for which a signature is valid if its client's clock is ahead by the permitted skew. */
     public static final long MAX_REQUEST_DELAY_MILLIS = 1_200_000;
 
-    /** The resolution of a date, plus the time in which an undelayed request arrives. */
-    private static final long EQUAL_DATE_WINDOW_MILLIS = 1_500;
-
-    /** A restore's wait of 660 s exceeds the retention of a token by this time. */
-    private static final long RESTORE_MARGIN_SECONDS = 25;
-
-    /** Returns whether a request may have been sent before the table got its name. An unsigned one has a negative {@code signedSeconds}. */
-    public boolean mayPrecedeActivation(long arrivalMillis, long signedSeconds) {
-        long ageMillis = arrivalMillis - activationMillis;
-        long minSignedSeconds = activationSignedSeconds + (ageMillis < EQUAL_DATE_WINDOW_MILLIS ? 0 : 1);
-        return ageMillis < 0 || isDatedBefore(minSignedSeconds, arrivalMillis, signedSeconds);
-    }
-
-    /** Returns whether a write may be a delayed resend of one that the table's backup has, and whose record is in another cluster. */
-    public boolean mayRepeatRestoredWrite(long arrivalMillis, long signedSeconds) {
-        return restored
-                && isDatedBefore(activationSignedSeconds - RESTORE_MARGIN_SECONDS, arrivalMillis, signedSeconds);
-    }
-
-    private boolean isDatedBefore(long minSignedSeconds, long arrivalMillis, long signedSeconds) {
-        return arrivalMillis - activationMillis < MAX_REQUEST_DELAY_MILLIS
-                && signedSeconds >= 0
-                && signedSeconds < minSignedSeconds;
-    }
-
     public TableHistory withNextSettingsVersion() {
         return new TableHistory(activationMillis, activationSignedSeconds, settingsVersion + 1, restored, restorePoint);
     }

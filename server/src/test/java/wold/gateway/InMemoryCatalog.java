@@ -104,10 +104,12 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
+    public void createTable(
+            TableDefinition definition, Consumer<TableDefinition> onEvaluated, Consumer<MapStatus> callback) {
         boolean exists = storedTables.containsKey(definition.name());
         if (!exists) {
             storeTable(definition);
+            onEvaluated.accept(storedTables.get(definition.name()));
         }
         finish(exists ? MapStatus.ALREADY_EXISTS : MapStatus.OK, callback);
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -164,6 +165,33 @@ class TokenLedgerTest {
         }
         ledger.advanceClock(2 * RETENTION_MILLIS);
         assertThat(ledger.getRecordCount()).isZero();
+    }
+
+    @Test
+    void findsAnExpiredRecordBehindNewerOnesUntilItIsDiscarded() {
+        Random random = new Random(1);
+        List<Digest> tokens =
+                Stream.generate(() -> createDigest(random)).limit(5_000).toList();
+        for (int version = 0; version < 4; version++) {
+            for (Digest token : tokens) {
+                ledger.addRecord(token, new Digest(0, version), COMMITTED, RecordOrigin.createOrigin(1, 0));
+                ledger.indexNewRecords();
+            }
+            ledger.advanceClock(version == 0 ? 0 : RETENTION_MILLIS);
+        }
+        assertVersions(tokens, 1, 3);
+        ledger.saveChunks();
+        restartLedger();
+        assertVersions(tokens, 1, 3);
+        ledger.advanceClock(2 * RETENTION_MILLIS);
+        assertVersions(tokens, 3, 3);
+    }
+
+    private void assertVersions(List<Digest> tokens, int oldestVersion, int newestVersion) {
+        for (Digest token : tokens) {
+            assertThat(ledger.findOldestEntry(token).payload().low()).isEqualTo(oldestVersion);
+            assertThat(ledger.findEntry(token).payload().low()).isEqualTo(newestVersion);
+        }
     }
 
     @Test

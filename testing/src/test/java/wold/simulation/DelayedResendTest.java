@@ -89,18 +89,19 @@ class DelayedResendTest {
         };
         String stagingName = "accounts.restoring-0123456789abcdef";
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(stagingName));
-        api.resendContext = new ResendContext(START_SECONDS + 660, 0);
+        long publishSeconds = SimulatedProcess.WALL_EPOCH_MILLIS / 1000 + scenario.scheduler.getNanos() / SECOND;
+        api.resendContext = new ResendContext(publishSeconds, 0);
         api.sendSuccessfulRequest(
                 "PublishTables", "{'Tables':[{'TableName':'accounts','StagingTableName':'" + stagingName + "'}]}");
 
-        api.resendContext = new ResendContext(START_SECONDS + 599, 0);
+        api.resendContext = new ResendContext(publishSeconds - 60, 0);
         assertThat(SimulatedApi.getErrorType(api.sendRequest(operation, body))).isEqualTo("ServiceUnavailable");
         assertThat(api.sendSuccessfulRequest("Scan", "{'TableName':'accounts'}")
                         .path("Items")
                         .size())
                 .isZero();
 
-        api.resendContext = new ResendContext(START_SECONDS + 640, 0);
+        api.resendContext = new ResendContext(publishSeconds - 20, 0);
         api.sendSuccessfulRequest(operation, body);
     }
 

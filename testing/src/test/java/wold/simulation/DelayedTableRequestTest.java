@@ -19,7 +19,7 @@ class DelayedTableRequestTest {
 
     private static final String EXPIRY =
             "{'TableName':'orders','TimeToLiveSpecification':{'Enabled':%s,'AttributeName':'t'}}";
-    private static final long START_SECONDS = 1_800_000_000;
+    private static final long START_SECONDS = SimulatedProcess.WALL_EPOCH_MILLIS / 1000;
 
     private final Scenario scenario = new Scenario();
     private final SimulatedApi api = new SimulatedApi(scenario.cluster);
@@ -51,11 +51,11 @@ class DelayedTableRequestTest {
     }
 
     @Test
-    void ignoresTheDateOfTheCreationOnceEarlierSignaturesHaveExpired() {
+    void acceptsAChangeSoonAfterACreationByAClockThatWasAhead() {
         signRequests(86_400, null);
         sendSuccessfulRequest("CreateTable", DEFINITION);
-        scenario.scheduler.runFor(1_210 * SECOND);
-        signRequests(1_210, null);
+        scenario.scheduler.runFor(30 * SECOND);
+        signRequests(scenario.scheduler.getNanos() / SECOND, null);
         sendSuccessfulRequest("DeleteTable", TABLE);
     }
 

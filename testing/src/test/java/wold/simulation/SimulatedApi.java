@@ -7,6 +7,7 @@ import static wold.simulation.Scenario.selectSite;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,6 +24,9 @@ import wold.transaction.protocol.ResendContext;
 final class SimulatedApi {
     /** What the gateway takes for the current tables until it refreshes its catalog, as after a pause. */
     final Map<String, TableDefinition> staleTables = new HashMap<>();
+
+    /** If null, each request takes a random loop of site a. */
+    SimulatedLoop fixedLoop;
 
     String invocationId;
     int firstAttemptNonce;
@@ -54,27 +58,31 @@ final class SimulatedApi {
 
     /** Executes a request that arrived at the gateway {@code delayMillis} ago. */
     JsonNode sendDelayedRequest(String operation, String singleQuotedBody, long delayMillis) {
+        return awaitResponse(operation, startRequest(operation, singleQuotedBody, delayMillis));
+    }
+
+    JsonNode awaitResponse(String operation, CompletableFuture<JsonNode> response) {
+        return cluster.awaitResult(() -> "no response to operation=" + operation, callback -> {
+            var _ = response.thenAccept(callback);
+        });
+    }
+
+    CompletableFuture<JsonNode> startRequest(String operation, String singleQuotedBody, long delayMillis) {
+        var result = new CompletableFuture<JsonNode>();
+        Consumer<Response> callback =
+                response -> result.complete(JsonMapper.shared().readTree(response.body()));
         byte[] body = singleQuotedBody.replace('\'', '"').getBytes(UTF_8);
-        Response response = cluster.awaitResult(
-                () -> "no response to operation=" + operation,
-                callback -> cluster.connectClient(0, selectSite(SITE_A), loop -> {
-                    NodeLoop node = loop.getNodeLoop();
-                    long arrivalMillis =
-                            node.getTransactions().getClusterClock().getMillis() - delayMillis;
-                    AccessKey key = node.getCatalog().getAccessKeys().iterator().next();
-                    new Api(node.getContext(), node.getDatabase(), addStaleTables(node.getCatalog()), "wold-1")
-                            .execute(
-                                    "DynamoDB_20120810." + operation,
-                                    key,
-                                    new Request(
-                                            body,
-                                            arrivalMillis,
-                                            invocationId,
-                                            firstAttemptNonce,
-                                            resendContext,
-                                            callback));
-                }));
-        return JsonMapper.shared().readTree(response.body());
+        cluster.connectClient(0, selectSite(SITE_A), loop -> {
+            NodeLoop node = (fixedLoop == null ? loop : fixedLoop).getNodeLoop();
+            long arrivalMillis = node.getTransactions().getClusterClock().getMillis() - delayMillis;
+            AccessKey key = node.getCatalog().getAccessKeys().iterator().next();
+            new Api(node.getContext(), node.getDatabase(), addStaleTables(node.getCatalog()), "wold-1")
+                    .execute(
+                            "DynamoDB_20120810." + operation,
+                            key,
+                            new Request(body, arrivalMillis, invocationId, firstAttemptNonce, resendContext, callback));
+        });
+        return result;
     }
 
     /** Returns an empty string for a success. */

@@ -121,13 +121,10 @@ final class CreateTableRequest implements Runnable {
 
     @Override
     public void run() {
-        call.getCatalog().createTable(definition, status -> {
+        TableDefinition[] createdTable = new TableDefinition[1];
+        call.getCatalog().createTable(definition, table -> createdTable[0] = table, status -> {
             if (status == MapStatus.OK) {
-                TableRequests.passCachedTable(
-                        call,
-                        definition.name(),
-                        table -> TableRequests.respondWithTable(
-                                call, "TableDescription", table, new TableSizes.Size(0, 0)));
+                TableRequests.respondWithTable(call, "TableDescription", createdTable[0], new TableSizes.Size(0, 0));
             } else {
                 TableRequests.respondWithFailure(call, status, definition.name());
             }

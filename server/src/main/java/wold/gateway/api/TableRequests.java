@@ -135,7 +135,7 @@ final class TableRequests {
                 call.getCatalog()
                         .recordCall(status ->
                                 respondWithFailure(call, status == MapStatus.OK ? MapStatus.NOT_FOUND : status, name));
-            } else if (table.history().mayPrecedeActivation(call.getArrivalMillis(), call.getSignedSeconds())) {
+            } else if (call.getRequestTime().mayPrecedeActivation(table.history())) {
                 call.sendResponse(Failures.NEWER_TABLE);
             } else {
                 onFound.accept(table);
@@ -146,16 +146,19 @@ final class TableRequests {
     /** Changes the table and passes its new definition to {@code onUpdated}, or responds with an error. */
     static void updateTable(
             Call call, String name, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
+        // The last evaluation is the one that commits. The cache can have later changes too.
+        TableDefinition[] updatedTable = new TableDefinition[1];
         readTableToChange(
                 call,
                 name,
-                table -> call.getCatalog().updateTable(table, current -> applyChange(current, change), status -> {
-                    if (status == MapStatus.OK) {
-                        passCachedTable(call, name, onUpdated);
-                    } else {
-                        respondWithFailure(call, status, name);
-                    }
-                }));
+                table -> call.getCatalog()
+                        .updateTable(table, current -> updatedTable[0] = applyChange(current, change), status -> {
+                            if (status == MapStatus.OK) {
+                                onUpdated.accept(updatedTable[0]);
+                            } else {
+                                respondWithFailure(call, status, name);
+                            }
+                        }));
     }
 
     private static TableDefinition applyChange(TableDefinition table, UnaryOperator<TableDefinition> change) {
@@ -165,7 +168,7 @@ final class TableRequests {
                 : changed.withHistory(table.history().withNextSettingsVersion());
     }
 
-    static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
+    private static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
         TableDefinition table = call.getContext().catalog().getTable(name);
         if (table == null) {
             respondWithFailure(call, MapStatus.NOT_FOUND, name);

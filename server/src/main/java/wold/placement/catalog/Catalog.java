@@ -49,7 +49,12 @@ public interface Catalog {
     void recordCall(Consumer<MapStatus> callback);
 
     /** Creates the table under a new id, ignoring {@code definition.id()}. */
-    void createTable(TableDefinition definition, Consumer<MapStatus> callback);
+    default void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
+        createTable(definition, _ -> {}, callback);
+    }
+
+    /** {@code onEvaluated} may run several times. After OK, its last argument is the table that was created. */
+    void createTable(TableDefinition definition, Consumer<TableDefinition> onEvaluated, Consumer<MapStatus> callback);
 
     /** Replaces the table's definition with the result of {@code change}, which may run several times. */
     void updateTable(TableDefinition table, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback);

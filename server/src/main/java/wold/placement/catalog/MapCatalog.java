@@ -129,16 +129,19 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
+    public void createTable(
+            TableDefinition definition, Consumer<TableDefinition> onEvaluated, Consumer<MapStatus> callback) {
         activateTables(
-                map -> map.tables().containsKey(definition.name())
-                        ? new Outcome(map, MapStatus.ALREADY_EXISTS)
-                        : Outcome.acceptIfSmallerThan(
-                                MAX_MAP_BYTES,
-                                map,
-                                map.withTable(stampActivation(
-                                        definition.withState(map.nextTableId(), false),
-                                        map.tableDeletions().createPointForNewTable(definition.name())))),
+                map -> {
+                    if (map.tables().containsKey(definition.name())) {
+                        return new Outcome(map, MapStatus.ALREADY_EXISTS);
+                    }
+                    TableDefinition table = stampActivation(
+                            definition.withState(map.nextTableId(), false),
+                            map.tableDeletions().createPointForNewTable(definition.name()));
+                    onEvaluated.accept(table);
+                    return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(table));
+                },
                 callback);
     }
 

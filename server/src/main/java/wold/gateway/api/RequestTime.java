@@ -1,0 +1,38 @@
+package wold.gateway.api;
+
+import wold.item.TableHistory;
+
+/**
+ * Orders a request's departure relative to a table's activation.
+ *
+ * @param arrivalMillis in cluster time
+ * @param signedSeconds by the client's clock; negative without a signature
+ * @param wallMillis by this node's clock
+ */
+record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
+    /** The resolution of a date, plus the time in which an undelayed request arrives. */
+    private static final long EQUAL_DATE_WINDOW_MILLIS = 1_500;
+
+    /** An activation's date counts as at most this far ahead of the node's clock, which limits the refusals that a wrong date causes. */
+    private static final long MAX_OFFSET_SECONDS = 25;
+
+    /** Returns whether the request may have been sent before the table got its name. */
+    boolean mayPrecedeActivation(TableHistory history) {
+        long ageMillis = arrivalMillis - history.activationMillis();
+        return ageMillis < 0 || isDatedBeforeActivation(history, ageMillis < EQUAL_DATE_WINDOW_MILLIS ? 1 : 0);
+    }
+
+    /** Returns whether a write may be a resend of one that the table's backup has. A restore ends 60 s after the last such resend has left. */
+    boolean mayRepeatRestoredWrite(TableHistory history) {
+        return isDatedBeforeActivation(history, MAX_OFFSET_SECONDS + 5);
+    }
+
+    private boolean isDatedBeforeActivation(TableHistory history, long minDifferenceSeconds) {
+        long ageMillis = arrivalMillis - history.activationMillis();
+        long activationSeconds =
+                Math.min(history.activationSignedSeconds(), (wallMillis - ageMillis) / 1000 + MAX_OFFSET_SECONDS);
+        return ageMillis < TableHistory.MAX_REQUEST_DELAY_MILLIS
+                && signedSeconds >= 0
+                && activationSeconds - signedSeconds >= minDifferenceSeconds;
+    }
+}
