@@ -52,6 +52,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                     0);
             return raft.resetShard(
                     order,
+                    requesterKey.computeIdHash(),
                     Set.of(),
                     List.of(
                             encodeCommand(new Command.FenceMap(map.version())),
@@ -70,7 +71,10 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         }
         byte[] changes = ItemChange.encodeAll(List.of(MetadataClient.createReplacement(newMap)), new ByteWriter(0));
         return raft.resetShard(
-                order, mapReset.findRemovedIds(map.topology()), List.of(encodeCommand(new Command.Write(changes))));
+                order,
+                requesterKey.computeIdHash(),
+                mapReset.findRemovedIds(map.topology()),
+                List.of(encodeCommand(new Command.Write(changes))));
     }
 
     private static boolean isMetadataOrder(ResetOrder order, ClusterMap map) {

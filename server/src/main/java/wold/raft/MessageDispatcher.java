@@ -32,8 +32,8 @@ final class MessageDispatcher {
                 answerTermQuery(group, senderId, nonce);
             }
             case RaftMessage.EpochNotice(long term, var diskEpochs) -> group.diskFence.observeEpochs(term, diskEpochs);
-            case RaftMessage.ResetQuery(long nonce) ->
-                group.sendMessage(senderId, ResetCheck.createReply(group, nonce));
+            case RaftMessage.ResetQuery(long nonce, long keyHash) ->
+                group.sendMessage(senderId, ResetCheck.createReply(group, nonce, keyHash));
             case RaftMessage.ResetReply reply -> group.lifecycle.handleResetReply(senderId, reply);
             case RaftMessage.Removal removal -> group.lifecycle.handleRemoval(removal);
             case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);

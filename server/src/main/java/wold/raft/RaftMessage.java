@@ -300,7 +300,7 @@ public sealed interface RaftMessage {
     }
 
     /** See {@link ResetCheck}. A node answers it for an obsolete or missing replica too. */
-    record ResetQuery(long nonce) implements RaftMessage {
+    record ResetQuery(long nonce, long keyHash) implements RaftMessage {
         @Override
         public int getType() {
             return RESET_QUERY;
@@ -308,7 +308,7 @@ public sealed interface RaftMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeLong(nonce);
+            writer.writeLong(nonce).writeLong(keyHash);
         }
     }
 
@@ -320,7 +320,8 @@ public sealed interface RaftMessage {
             long lastIndex,
             boolean isIncomplete,
             Configuration configuration,
-            long placementVersion)
+            long placementVersion,
+            long revocationVersion)
             implements RaftMessage {
         @Override
         public int getType() {
@@ -331,7 +332,7 @@ public sealed interface RaftMessage {
         public void writeTo(ByteWriter writer) {
             writer.writeLong(nonce).writeVarint(term).writeVarint(lastTerm).writeVarint(lastIndex);
             configuration.writeTo(writer.writeBoolean(isIncomplete));
-            writer.writeVarint(placementVersion);
+            writer.writeVarint(placementVersion).writeVarint(revocationVersion);
         }
     }
 
@@ -380,7 +381,7 @@ public sealed interface RaftMessage {
                         body.readVarint());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
             case EPOCH_NOTICE -> new EpochNotice(body.readVarlong(), DiskEpoch.readEpochs(body));
-            case RESET_QUERY -> new ResetQuery(body.readLong());
+            case RESET_QUERY -> new ResetQuery(body.readLong(), body.readLong());
             case RESET_REPLY ->
                 new ResetReply(
                         body.readLong(),
@@ -389,6 +390,7 @@ public sealed interface RaftMessage {
                         body.readVarlong(),
                         body.readBoolean(),
                         Configuration.readFrom(body),
+                        body.readVarlong(),
                         body.readVarlong());
             default -> throw new DecodingException("unknown raft message type=" + type);
         };

@@ -20,19 +20,21 @@ final class ResetCheck {
     private final RaftLoop loop;
     private final RaftGroup group;
     private final ResetOrder order;
+    private final long keyHash;
     private final long nonce;
     private final long expiryNanos;
     private final Map<Integer, ResetReply> repliesByNodeId = new TreeMap<>();
 
-    ResetCheck(RaftGroup group, ResetOrder order) {
+    ResetCheck(RaftGroup group, ResetOrder order, long keyHash) {
         this.loop = group.loop;
         this.group = group;
         this.order = order;
+        this.keyHash = keyHash;
         this.nonce = loop.context.random().nextLong();
         this.expiryNanos = loop.context.clock().getNanos() + loop.settings.electionTimeoutNanos();
     }
 
-    static ResetReply createReply(RaftGroup group, long nonce) {
+    static ResetReply createReply(RaftGroup group, long nonce, long keyHash) {
         return new ResetReply(
                 nonce,
                 group.getHighestKnownTerm(),
@@ -40,12 +42,14 @@ final class ResetCheck {
                 group.log.getLastIndex(),
                 group.storage.getHardState().isIncomplete() || group.isObsolete(),
                 group.getNewestKnownConfiguration(),
-                group.loop.placement.getVersion());
+                group.loop.placement.getVersion(),
+                group.loop.witness.getRevocationVersion(keyHash));
     }
 
     /** The source's replies expire, because a lost disk can return. */
-    boolean isValidFor(ResetOrder otherOrder) {
+    boolean isValidFor(ResetOrder otherOrder, long otherKeyHash) {
         return order.equals(otherOrder)
+                && keyHash == otherKeyHash
                 && (order.sourceId() != loop.nodeId || loop.context.clock().getNanos() - expiryNanos < 0);
     }
 
@@ -69,7 +73,7 @@ final class ResetCheck {
     }
 
     private @Nullable ResetResult pollMembers(Set<Integer> removedIds) {
-        repliesByNodeId.put(loop.nodeId, createReply(group, nonce));
+        repliesByNodeId.put(loop.nodeId, createReply(group, nonce, keyHash));
         Configuration newest = repliesByNodeId.values().stream()
                 .map(ResetReply::configuration)
                 .reduce((first, second) -> second.isNewerThan(first) ? second : first)
@@ -88,6 +92,10 @@ final class ResetCheck {
                 .anyMatch(reply -> reply.placementVersion() > loop.placement.getVersion())) {
             // The newer map may lack the key that has signed the order.
             return ResetResult.PENDING;
+        }
+        if (repliesByNodeId.values().stream()
+                .anyMatch(reply -> reply.revocationVersion() > loop.placement.getVersion())) {
+            return ResetResult.REVOCATION_WITNESSED;
         }
         long highestTerm = repliesByNodeId.values().stream()
                 .mapToLong(ResetReply::term)
@@ -112,7 +120,7 @@ final class ResetCheck {
     }
 
     private ResetResult sendQueries(Collection<Integer> nodeIds) {
-        nodeIds.forEach(nodeId -> group.sendMessage(nodeId, new RaftMessage.ResetQuery(nonce)));
+        nodeIds.forEach(nodeId -> group.sendMessage(nodeId, new RaftMessage.ResetQuery(nonce, keyHash)));
         return nodeIds.stream().anyMatch(loop.peerStatus::isSuspected)
                 ? ResetResult.MEMBER_UNREACHABLE
                 : ResetResult.PENDING;

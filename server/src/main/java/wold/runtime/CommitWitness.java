@@ -2,13 +2,15 @@ package wold.runtime;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * For each shard, a committed log position that this node has synced. It is stored outside the data directory, so it
  * proves that a disk with a shorter log has lost entries. A stale or missing position proves less, and is never wrong.
- * Any thread may call it.
+ * It also has the latest revocations of admin keys. Any thread may call it.
  */
 public final class CommitWitness {
     /** A {@link Position}, a {@link ConversionHistory} and a checksum. A power of two, so that no record spans two disk sectors. */
@@ -16,6 +18,9 @@ public final class CommitWitness {
 
     /** A {@link Position} and a checksum. */
     private static final int FORMAT_2_RECORD_BYTES = 32;
+
+    /** Their records follow those of the shards, and hold a key hash and a map version. */
+    private static final int MAX_REVOCATIONS = 1024;
 
     /** Both components are 0 if nothing is recorded. */
     public record Position(long term, long index) {}
@@ -42,6 +47,7 @@ public final class CommitWitness {
     private final long[] terms;
     private final long[] indexes;
     private final ConversionHistory[] histories;
+    private final SequencedMap<Long, Long> revocationVersionsByKeyHash = new LinkedHashMap<>();
     private Conversion conversion = new Conversion(0, 0, new byte[0]);
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
@@ -61,6 +67,12 @@ public final class CommitWitness {
                 witness.recordPosition(shard, record.getLong(), record.getLong());
                 witness.histories[shard] =
                         new ConversionHistory(record.getLong(), record.getLong(), record.getLong(), record.getLong());
+            }
+        }
+        for (int recordIndex = groupCount; recordIndex < encoded.length / RECORD_BYTES; recordIndex++) {
+            ByteBuffer record = openRecord(encoded, recordIndex, RECORD_BYTES);
+            if (record != null) {
+                witness.recordRevocation(record.getLong(), record.getLong());
             }
         }
         return witness;
@@ -84,6 +96,19 @@ public final class CommitWitness {
             terms[shard] = term;
             indexes[shard] = index;
         }
+    }
+
+    /** Records that the cluster map with {@code mapVersion} lacks a key of an earlier one. */
+    public synchronized void recordRevocation(long keyHash, long mapVersion) {
+        revocationVersionsByKeyHash.putLast(keyHash, Math.max(mapVersion, getRevocationVersion(keyHash)));
+        if (revocationVersionsByKeyHash.size() > MAX_REVOCATIONS) {
+            revocationVersionsByKeyHash.pollFirstEntry();
+        }
+    }
+
+    /** Returns 0 if no revocation of the key is recorded. */
+    public synchronized long getRevocationVersion(long keyHash) {
+        return revocationVersionsByKeyHash.getOrDefault(keyHash, 0L);
     }
 
     public synchronized long getNextConversionSequence() {
@@ -132,8 +157,15 @@ public final class CommitWitness {
     }
 
     public byte[] encodeRecords() {
-        ByteBuffer buffer = ByteBuffer.allocate(terms.length * RECORD_BYTES);
+        ByteBuffer buffer;
         synchronized (this) {
+            buffer = ByteBuffer.allocate((terms.length + revocationVersionsByKeyHash.size()) * RECORD_BYTES);
+            int recordIndex = terms.length;
+            for (var entry : revocationVersionsByKeyHash.entrySet()) {
+                buffer.position(recordIndex++ * RECORD_BYTES)
+                        .putLong(entry.getKey())
+                        .putLong(entry.getValue());
+            }
             for (int shard = 0; shard < terms.length; shard++) {
                 ConversionHistory history = histories[shard];
                 buffer.position(shard * RECORD_BYTES)
@@ -158,9 +190,9 @@ public final class CommitWitness {
     }
 
     /** Returns null if the record is damaged or missing. */
-    private static @Nullable ByteBuffer openRecord(byte[] encoded, int shard, int recordBytes) {
+    private static @Nullable ByteBuffer openRecord(byte[] encoded, int recordIndex, int recordBytes) {
         ByteBuffer buffer = ByteBuffer.wrap(encoded);
-        int offset = shard * recordBytes;
+        int offset = recordIndex * recordBytes;
         int bodyBytes = recordBytes - Integer.BYTES;
         return offset + recordBytes <= encoded.length
                         && buffer.getInt(offset + bodyBytes) == computeChecksum(encoded, offset, bodyBytes)

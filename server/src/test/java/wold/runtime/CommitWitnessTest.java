@@ -66,6 +66,19 @@ class CommitWitnessTest {
         assertThat(witness.getPosition(0).index()).isEqualTo(70);
     }
 
+    @Test
+    void storesTheLatestRevocations() {
+        witness.recordPosition(0, 1, 70);
+        for (int keyHash = 1; keyHash <= 1025; keyHash++) {
+            witness.recordRevocation(keyHash, keyHash + 1);
+        }
+        witness = CommitWitness.decodeRecords(1, witness.encodeRecords());
+        assertThat(witness.getRevocationVersion(1)).isZero();
+        assertThat(witness.getRevocationVersion(2)).isEqualTo(3);
+        assertThat(witness.getRevocationVersion(1025)).isEqualTo(1026);
+        assertThat(witness.getPosition(0).index()).isEqualTo(70);
+    }
+
     private void convertAndCommit(long lastTerm, long diskIdentity) {
         convertLog(lastTerm, diskIdentity, diskIdentity, 0);
         witness.recordPosition(0, lastTerm + 1, 70);

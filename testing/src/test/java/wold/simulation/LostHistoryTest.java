@@ -30,6 +30,7 @@ import wold.placement.map.AccessKey;
 import wold.placement.map.MapStatus;
 import wold.raft.ResetOrder;
 import wold.raft.ResetResult;
+import wold.runtime.CommitWitness;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.protocol.Result;
 import wold.transaction.snapshot.SnapshotResult;
@@ -93,14 +94,28 @@ class LostHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "X13: no surviving node knows of the revocation", withExceptions = AssertionError.class)
     void refusesTheOrdersOfAKeyWhoseRevocationIsLost() {
         addKey();
         loseHistory(this::revokeKey, 0, 1);
-        List<ResetOrder> orders = List.of(driver.createPlan().orders().getLast());
+        assertRefusesRevokedKey();
+    }
 
-        assertThat(driver.sendOrders(cluster.listSite(SITE_C).get(1), orders, new ShardReset(KEY, MapReset.DEFAULT)))
-                .containsExactly(ResetResult.KEY_REVOKED);
+    @Test
+    @ExpectedToFail(
+            value = "X13: no surviving disk or witness has the revocation",
+            withExceptions = AssertionError.class)
+    void refusesTheOrdersOfAKeyWhoseRevocationIsLostWithTheWitnesses() {
+        addKey();
+        loseHistory(
+                () -> {
+                    revokeKey();
+                    // The running processes keep writing to the previous witnesses.
+                    cluster.listMachines(machine -> machine.site != SITE_C)
+                            .forEach(machine -> machine.witness = new CommitWitness(cluster.settings.shardCount() + 1));
+                },
+                0,
+                1);
+        assertRefusesRevokedKey();
     }
 
     @Test
@@ -211,6 +226,12 @@ class LostHistoryTest {
         scenario.scheduler.runFor(SECOND);
         endIsolation.run();
         scenario.scheduler.runFor(5 * SECOND);
+    }
+
+    private void assertRefusesRevokedKey() {
+        List<ResetOrder> orders = List.of(driver.createPlan().orders().getLast());
+        assertThat(driver.sendOrders(cluster.listSite(SITE_C).get(1), orders, new ShardReset(KEY, MapReset.DEFAULT)))
+                .containsExactly(ResetResult.REVOCATION_WITNESSED);
     }
 
     private void resetShards() {

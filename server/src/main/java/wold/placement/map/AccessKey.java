@@ -1,5 +1,8 @@
 package wold.placement.map;
 
+import java.nio.charset.StandardCharsets;
+import wold.item.Digest;
+
 /**
  * A SigV4 credential. Data rights cover item operations and reading table definitions; admin rights cover changes.
  *
@@ -13,5 +16,11 @@ public record AccessKey(String id, String secret, boolean dataRights, boolean ad
     @Override
     public String toString() {
         return "AccessKey[id=" + id + "]";
+    }
+
+    /** Returns a hash of {@code id}, under which a witness records the key's revocation. */
+    public long computeIdHash() {
+        byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+        return Digest.compute(bytes, 0, bytes.length).high();
     }
 }

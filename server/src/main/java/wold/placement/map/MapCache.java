@@ -1,6 +1,7 @@
 package wold.placement.map;
 
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
@@ -15,6 +16,7 @@ public final class MapCache {
     private volatile ClusterMap map;
     private volatile boolean isFoundingMapConfirmed;
     private volatile boolean mayHaveUnfencedKey;
+    private ObjLongConsumer<AccessKey> revocationListener = (_, _) -> {};
     private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
@@ -42,6 +44,11 @@ public final class MapCache {
                 network.registerPeer(seed.nodeId(), seed.peerAddress());
             }
         }
+    }
+
+    /** {@code listener} gets each key that a new map lacks, and that map's version. */
+    public synchronized void setRevocationListener(ObjLongConsumer<AccessKey> listener) {
+        revocationListener = listener;
     }
 
     public ClusterMap getMap() {
@@ -114,6 +121,9 @@ public final class MapCache {
             }
         }
         publishRemovedNodes(newMap);
+        map.accessKeys().values().stream()
+                .filter(key -> !key.equals(newMap.accessKeys().get(key.id())))
+                .forEach(key -> revocationListener.accept(key, version));
         sections = MapSections.splitMap(encoded);
         map = newMap;
         if (mayHaveUnfencedKey && !ClusterMapCodec.hasEarlierFormat(encoded)) {
