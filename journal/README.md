@@ -160,6 +160,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L46](bug-l46-copy-from-before-upgrade.md): A copy from before the upgrade overrode an intact witness and marker.
 - [L47](bug-l47-aborted-snapshot-epoch.md): A snapshot held part of a transaction.
 - [L48](bug-l48-recreated-staging-table.md): A restore publishes a recreated staging table.
+- [L50](bug-l50-concurrent-table-changes.md): `UpdateTimeToLive` confirmed a change that it had skipped.
 
 ### Security
 

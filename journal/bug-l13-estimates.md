@@ -21,12 +21,16 @@ it did not read it. With `ReturnConsumedCapacity` its program now does, by a fla
 - **Rejected.** Counters make every write read its old item, and a background scan reads everything.
 - **Tests.** `AdminApiTest.estimatesSizeOfTableWithOneLargePartition` was an expected failure. `SizeEstimateTest` and `TableStatisticsTest` cover the store and the protocol. On real processes with
   96 shards and 50,000 items, 40,000 of them in one partition, after 30,000 overwrites and 10,000 deletes, six estimates were within 1.4%, and took 0.4 to 0.5 s.
+- **Mixed sizes.** A sample by offset rarely meets small items among large ones. With one 100 KB row in 50 to 1,000, the worst of 60 counts was 81% off. Each sample now also takes a
+  uniformly drawn block of its section, at one more read, and the worst was 14% off; the worst size went from 2% to 6%. `SizeEstimateTest.countsSmallRowsAmongLargeOnes` allows 20%.
 - **Cost.** For a large table, one request and a few disk reads per shard, at most every 10 s for each gateway loop. The sizes are absent while any shard is unavailable.
 
 ## Expiry
 
 - **Cause.** A pass read 5,000 unexpired items per second and loop, whatever it found.
-- **Partial fix.** While it finds expired items and the loop is under 50% busy, it may read ten times as many, in larger pages.
-  `ItemExpiryTest.deletesExpiredItemsOfALargeTableWithinTwoPassIntervals` was an expected failure. The rate on real processes was not measured.
-- **Open.** A busy loop, or a table with very few expired items, keeps the old lag: `deletesExpiredItemsOfALargeTableOnABusyLoop` is expected to fail. A faster scan would take
+- **Partial fix.** While it finds expired items and the loop is under 80% busy, it may read ten times as many, in larger pages.
+  `ItemExpiryTest.deletesExpiredItemsOfALargeTableWithinTwoPassIntervals` was an expected failure. So was `deletesExpiredItemsOfALargeTableOnABusyLoop` while the limit was 50%.
+- **Cost.** In one run on real processes with 600,000 items, an otherwise idle leader used 6% of a core without expiry, 8% at the low rate and 14% while it found expired items.
+  Neither the row rate nor the effect on a loaded cluster was measured.
+- **Open.** A loop above 80%, or a table with very few expired items, keeps the lag that the manual states: `deletesExpiredItemsOfALargeTableOnANearlySaturatedLoop` is expected to fail. A faster scan would take
   the capacity of transactions. An index by expiry time would end the lag, at a second row for each write and a backfill. It was not built.

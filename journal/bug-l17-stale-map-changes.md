@@ -15,22 +15,34 @@
 - **A shorter pause.** The model tester of this fix paused a node for 3 s before it had read the table. The request then saw the new table, and deleted it.
   A table now stores the cluster time at which it was created or published, and a change with an earlier stamp gets 503. A connection's stamp lags by
   up to 250 ms, so `CreateTable` and `PublishTables` answer 400 ms after that time, which is this fix's cost. Four cases of `DelayedTableRequestTest` fail
-  without the check, and `check-clients/short_pause_deletes_new_table` passes. A request that the network delivers after the creation is a new request.
+  without the check, and `check-clients/short_pause_deletes_new_table` passes.
 - **After a recovery.** That check caused a bug, which the model tester of the gateway fixes found (`recovery_blocks_table_changes`). After a restart of all nodes,
   cluster time continued from an old replica, while the recovered map had a later activation, so every change of that table got 503. The reset now lowers such an
   activation to the current time. Advancing the clock was rejected on paper, because a jump makes the requests in flight stale.
   `LostHistoryTest.deletesATableWhoseActivationFollowsTheRecoveredClusterTime` fails without the fix.
 
-## Still open: a delay in the network
+## A delay in the network
 
-The simulator showed that a `DeleteTable` which arrives after the table was created again deletes the new table.
+The simulator showed that a `DeleteTable` which arrives after the table was created again deletes the new table. A script that holds a signed request
+back showed it on 0.2.0, and passes now, as do both earlier scripts.
 
-**What no node can decide.** Host A deletes a table at 1 s and creates it again at 2 s. In one execution, a proxy holds A's first attempt, dated 0, until 7 s.
-In the other, host B, whose clock lags by 7 s, deletes the new table through that proxy at 7 s, with the date 0. The node gets the same bytes at the same time,
-and must refuse the first and apply the second. An invocation id would distinguish them only if A's second request is a retry of the same call; table changes record none.
+**Fix.** Two independent rules:
 
-**Rejected on paper.** The connection's `DelayEstimator` proves no departure time. It takes a connection's idle time for a delay if the connection was opened in advance,
-or if a proxy sends a lagging client's request after another client's. A valid change would then get 503 once for each such connection, which can exhaust an SDK's retries.
-It also misses a delay inside a proxy, and dates have a resolution of one second.
+- A table stores the `X-Amz-Date` of its creation, and refuses a change with an earlier date. An equal date is accepted for 1.5 s, after which it proves a delay or a lag.
+- The map records each call with an invocation id in the write that executes it, also one that found no table. No other attempt of that call changes the map. That needs no
+  clock, and covers keys, nodes and two updates of one table. The operator's commands now send an id when they fail over between nodes.
 
-**Test.** `DelayedTableRequestTest.keepsNewerTableAfterNetworkDelay` is expected to fail.
+**Failed attempt.** At first the creation's date was trusted. Simulator seed 115 then refused a deletion for over 60 s, probably after a jump of the creating node's wall clock. The date now
+counts as at most 25 s ahead of the checking node's clock.
+
+**Rejected on paper.** Answering `CreateTable` after a full second would separate equal dates, but every client with a timeout of 1 s would fail. A signature is no id:
+equal calls within one second share it. The connection's `DelayEstimator` takes idle time for a delay, and misses one inside a proxy.
+
+**Tests.** Six cases of `DelayedTableRequestTest` fail without the two rules.
+
+**Cost.** A client whose clock lags the creator's gets 503 for that long. The .NET SDK keeps its signature in retries by default, so there the call must be repeated.
+Each administrative call with an id writes the map, even if it changes nothing, and the map grows by up to 7 KB.
+
+**What no node can decide.** Host A creates a table at 2 s. In one execution, host B, whose clock is 7 s ahead, sends a deletion at 0 s and never retries, and a proxy holds it
+until 7 s. In the other, B's clock is right, and it deletes the new table at 7 s. The node gets the same bytes at the same time, and must refuse the first and apply the second.
+`keepsNewerTableAfterTheOnlyRequestOfAClientWhoseClockIsAhead` is expected to fail.

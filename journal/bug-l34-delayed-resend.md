@@ -22,7 +22,11 @@ Records of earlier releases have no date, and answer every client for both perio
 **What no node can decide.** Host A sends a token at 0 s with the date 0. In one execution host B, whose clock is 100 s ahead, resends it at 599 s,
 and a proxy holds that for 100 s. In the other, A reuses the token at 699 s through that proxy. The node gets the same bytes at the same time, and
 must replay the first and apply the second. Likewise, once a record is discarded, its resend is identical to a new token from a client whose clock
-lags as much as the node's. A restore's wait stays at 11 minutes; covering delays there would double every recovery's downtime.
+lags as much as the node's. Refusing both by another node's clock was rejected on paper: one wrong clock would then stop correct clients' writes, or
+every loop would have to poll two sites. `appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded` is expected to fail.
+
+**After a restore.** A delayed resend could outlast the wait of 11 minutes, and apply again in the new cluster. A longer wait would double every recovery's downtime.
+Instead, a restored table refuses writes that are dated 30 s or more before its publication. The three cases of `refusesAWriteThatWasSignedBeforeARestoresWaitEnded` fail without that.
 
 **Tests.** `ArrivalStampTest`, `DelayEstimatorTest`, `TokenLedgerTest` and `DelayedResendTest`, whose cases with a delay in the network fail without the rule.
 `appliesOnceIfAProxyDelaysTheResendOfAnotherHost` is expected to fail.
@@ -30,10 +34,11 @@ lags as much as the node's. A restore's wait stays at 11 minutes; covering delay
 `SuspensionTest.refusesHttpRequestThatWasSentBeforeTheResume` now suspends for 22 minutes instead of 12, after which the record would answer the request.
 
 The model tester of this fix found two more cases. A connection that health checks had kept open counted its whole age as delay, so a reuse was
-replayed; that is fixed (`ArrivalStampTest.countsNoDelayBeforeAnUnsignedRequest`). A `CancelTransaction` after the expiry replaces the commit's record, so a
-delayed resend is cancelled (`replaysACommitToADelayedResendAfterALateCancellation`, expected to fail). A fix needs both records for one token, and was not tried.
+replayed; that is fixed (`ArrivalStampTest.countsNoDelayBeforeAnUnsignedRequest`). A `CancelTransaction` after the expiry hid the commit's record, so a
+delayed resend was cancelled. The ledger's index now keeps a record that had expired before its successor, and a submit that meets a revocation looks behind it.
+No stored format changes. `replaysACommitToADelayedResendAfterALateCancellation` was an expected failure.
 
 **Scripts.** `clients/delayed_resend_applies_twice` and `core/delayed_resend_applies_twice` pass.
 
 **Cost.** A token takes 64 bytes for 1,270 s, instead of 56 bytes for 615 s in 0.2.0: 2.4 times the memory. Returned items occupy their disk budget twice as
-long, and a full ledger throttles twice as long.
+long, and a full ledger throttles twice as long. After a restore, a client whose clock lags by over 30 s gets 503 for the excess.

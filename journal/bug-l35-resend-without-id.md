@@ -16,4 +16,9 @@ within one second have one signature too, so even an exact copy cannot be droppe
 
 **Rejected design.** Refusing plain writes without an id would break every such write of these clients, which both releases accept.
 
+A second review considered treating an equal write as a retry if the node saw the first one's connection close before its response. That drops a real second call
+after the client has given up, and misses the script's case, in which the response is lost later.
+
+**Cost.** None.
+
 **Change.** The manual names the versions. `ReplayClusterTest.appliesResendWithoutInvocationIdOnce` is expected to fail.

@@ -4,15 +4,16 @@
 
 **Symptom.** The resend of a committed token got `TransactionInProgressException` when its leader's replies were lost.
 
-**Cause.** The gateway gave that answer for every transaction that reached its deadline.
+**Cause.** The gateway gave that answer for every transaction that reached its deadline. So did a coordinator that lacked a vote, although a notice,
+its predecessor or its successor could have reported the outcome.
 
-**Fix.** It does so only if a leader has reported an attempt, or the silent leader is on its own node. Otherwise the result is unknown, with status 500.
+**Fix.** "In progress" needs proof that no outcome had been reported at some time during the request. Otherwise the result is unknown, with status 500.
+A coordinator has that proof if it began the attempt, has sent no notice, and a majority confirms its term. A gateway has it from such an answer, or from the
+committed abandonment of an attempt. A first fix trusted a silent leader on the gateway's own node, which can be deposed.
 
-**Not changed.** A coordinator that still lacks a vote answers "in progress", even if a notice or its predecessor has reported the outcome. That attempt
-is still running and holds its items, and a successor cannot know what its predecessor reported. Status 500 after every notice or failover would
-deny "in progress" to the attempts that are really undecided. `DelayedResendTest.doesNotReportACommittedTokenAsInProgressIfItsCoordinatorLacksAVote` is expected to fail.
+**Tests.** Both `DelayedResendTest.doesNotReportACommittedTokenAsInProgress` cases and `DeposedLeaderTest.reportsNoTokenAsInProgressThatItsSuccessorCommitted` got
+"in progress" without the fix. Three tests expected it where the node cannot exclude a reported outcome, and now expect the unknown result:
+`PublishedBugsTest.appliesOnceWhenTheGatewayResendsAfterLostReplies`, `FailuresAtScaleTest.keepsUndecidedEntryPastTheWindowAndAcrossFailover` and
+`AwsSdkClusterTest.answersUnknownWithoutMajorityAndAppliesTheTokenOnceAfterwards`.
 
-**Test.** `DelayedResendTest.doesNotReportACommittedTokenAsInProgressIfItsLeaderDoesNotAnswer` fails without the fix.
-`PublishedBugsTest.appliesOnceWhenTheGatewayResendsAfterLostReplies` expected the wrong answer, and now expects the unknown result.
-
-**Cost.** SDKs retry status 500 sooner than "in progress".
+**Cost.** During a recovery or without a majority, an undecided token gets status 500 too, which SDKs retry sooner. "In progress" takes one more round trip.
