@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.ConflictMode;
@@ -27,6 +29,7 @@ import wold.node.ShardReset;
 import wold.placement.MapReset;
 import wold.placement.PlacementHost;
 import wold.placement.map.AccessKey;
+import wold.placement.map.ClusterMap;
 import wold.placement.map.MapStatus;
 import wold.raft.ResetOrder;
 import wold.raft.ResetResult;
@@ -139,6 +142,29 @@ class LostHistoryTest {
         resetShards();
 
         assertThat(createTable("accounts")).isGreaterThan(lostId.get());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PutItem,Item", "DeleteItem,Key", "GetItem,Key"})
+    void refusesARequestThatWasBoundToALostTable(String operation, String member) {
+        var api = new SimulatedApi(cluster);
+        var lostMap = new AtomicReference<ClusterMap>();
+        loseHistory(
+                () -> {
+                    api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("sessions"));
+                    scenario.scheduler.runFor(SECOND);
+                    lostMap.set(
+                            cluster.machines.getFirst().getProcess().getNode().getMap());
+                },
+                0,
+                1);
+        resetShards();
+        api.staleTables.putAll(lostMap.get().tables());
+        api.staleVersion = lostMap.get().version();
+        String body = "{'TableName':'sessions','" + member + "':{'k':{'S':'key'}}}";
+        assertThat(SimulatedApi.getErrorType(api.sendRequest(operation, body))).isEqualTo("ServiceUnavailable");
+        api.staleTables.clear();
+        assertThat(SimulatedApi.getErrorType(api.sendRequest(operation, body))).isEqualTo("ResourceNotFoundException");
     }
 
     @Test

@@ -28,6 +28,9 @@ final class SimulatedApi {
     /** If null, each request takes a random loop of site a. */
     SimulatedLoop fixedLoop;
 
+    /** If positive, the version of the gateway's catalog until it has looked up a table. */
+    long staleVersion;
+
     String invocationId;
     int firstAttemptNonce;
     ResendContext resendContext = ResendContext.UNSIGNED;
@@ -95,6 +98,11 @@ final class SimulatedApi {
                 Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, method, arguments) -> {
                     if (method.getName().equals("refresh")) {
                         staleTables.clear();
+                    }
+                    if (method.getName().equals("getTable")) {
+                        staleVersion = 0;
+                    } else if (method.getName().equals("getVersion") && staleVersion > 0) {
+                        return staleVersion;
                     }
                     return method.getName().equals("getTable") && staleTables.containsKey((String) arguments[0])
                             ? staleTables.get((String) arguments[0])

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -188,6 +189,20 @@ class DisasterRecoveryTest {
         assertThat(hasLoggedFence()).isTrue();
         assertThat(Main.createCommandLine().execute("cluster", "recover", "--dir=" + directory))
                 .isZero();
+    }
+
+    @Test
+    void returnsOnlyOnceEveryVoterIsComplete() throws Exception {
+        new ClusterDirectory(directory).recordUsedGeneration(1);
+        cluster.isolateNodes("c");
+        swapDisks("original", null, "c0");
+        var exitCode = new FutureTask<Integer>(this::runRecovery);
+        Thread command = Thread.ofPlatform().start(exitCode);
+        waitUntil(_ -> hasLoggedFence());
+        boolean hasEnded = command.join(Duration.ofSeconds(2));
+        cluster.endIsolation();
+        assertThat(exitCode.get()).isZero();
+        assertThat(hasEnded).isFalse();
     }
 
     @Test
