@@ -190,10 +190,15 @@ public final class AdmissionPolicy {
         return refuseIf(waitNanos > maxWaitNanos || queuedCostNanos > 2 * maxWaitNanos, Refusal.WRITE_QUEUE);
     }
 
-    /** Outcomes on disk may take four times {@code maxLedgerBytes}, and large ones half of that. */
+    /** Outcomes on disk may take four times {@code maxLedgerBytes}. Large ones get half, and the last sixteenth is for small details. */
     public @Nullable Refusal checkSpilledOutcome(int byteCount, long spilledBytes, long maxLedgerBytes) {
-        long maxBytes = maxLedgerBytes * (byteCount > SMALL_OUTCOME_BYTES ? 2 : 4);
-        return refuseIf(spilledBytes >= maxBytes, Refusal.OUTCOME_STORAGE);
+        long reservedBytes = byteCount > SMALL_OUTCOME_BYTES ? 2 * maxLedgerBytes : maxLedgerBytes / 4;
+        return checkReasonDetail(spilledBytes + reservedBytes, maxLedgerBytes);
+    }
+
+    /** Checks an item or message of any size in a vote. Together with the other actions', it can spill the outcome. */
+    public @Nullable Refusal checkReasonDetail(long spilledBytes, long maxLedgerBytes) {
+        return refuseIf(spilledBytes >= 4 * maxLedgerBytes, Refusal.OUTCOME_STORAGE);
     }
 
     // Reads at a leader.

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.expression.ExpressionCompiler;
 import wold.expression.ReturnValues;
 import wold.expression.WriteAction;
@@ -54,6 +56,41 @@ class LargeOutcomeTest {
         simulation.scheduler.runFor(11 * 60 * Scheduler.SECOND);
         var written = (Result.Written) sendWrite(createIncrement(ReturnValues.ALL_OLD), false);
         assertThat(Items.getLong(written.oldItem(), "n")).isEqualTo(27);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsCancellationsWithManySmallDetailsWithinTheBudget(boolean returnsItems) {
+        List<Operation> operations = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            sendWrite(
+                    WriteAction.createPut(Items.encode(Map.of("pk", "small", "sk", "" + index, "n", "x".repeat(200)))),
+                    false);
+            WriteAction action = WriteAction.createUpdate(Items.encode(Map.of("pk", "small", "sk", "" + index)))
+                    .setUpdate("SET n = n + n");
+            operations.add(compileOperation(
+                    returnsItems
+                            ? action.setCondition("attribute_not_exists(n)").setReturnOldOnConditionFailure(true)
+                            : action));
+        }
+        long detailBytes = 0;
+        while (detailBytes <= 4.1 * MAX_LEDGER_BYTES) {
+            Digest token = RecordingClient.computeDigest("request-" + ++requestCount);
+            var cancelled = simulation.repeatUntil(
+                    Result.Cancelled.class,
+                    gatewayFilter,
+                    (loop, answer) -> loop.getDatabase().writeTransaction(token, token, operations, answer));
+            if (cancelled.reasons().contains(Reason.THROTTLED)) {
+                break;
+            }
+            detailBytes += cancelled.reasons().stream()
+                    .mapToInt(reason -> reason.detail().length)
+                    .sum();
+            simulation.scheduler.runFor(300 * Scheduler.MILLISECOND);
+        }
+        assertThat((double) detailBytes / MAX_LEDGER_BYTES).isBetween(3.5, 4.1);
+        assertThat(sendWrite(createIncrement(ReturnValues.ALL_NEW), false)).isInstanceOf(Result.Written.class);
+        assertThat(sendWrite(createIncrement(ReturnValues.NONE), true)).isEqualTo(new Result.Committed());
     }
 
     @Test
@@ -141,7 +178,7 @@ class LargeOutcomeTest {
     }
 
     private void startWrite(WriteAction action, boolean isTransaction, long delayNanos, Consumer<Result> callback) {
-        var operation = new Operation(action.encodeKey(schema), new ExpressionCompiler().compileWrite(schema, action));
+        Operation operation = compileOperation(action);
         Digest id = RecordingClient.computeDigest("request-" + ++requestCount);
         simulation.cluster.connectClient(
                 delayNanos,
@@ -156,6 +193,10 @@ class LargeOutcomeTest {
                         },
                         new Result.Unknown(),
                         callback));
+    }
+
+    private Operation compileOperation(WriteAction action) {
+        return new Operation(action.encodeKey(schema), new ExpressionCompiler().compileWrite(schema, action));
     }
 
     private static SimulationSettings createSettings() {

@@ -186,6 +186,12 @@ final class Voter {
                 loadItems(leader, senderId, prepare, meter, true);
                 return null;
             }
+            if (effect.reason().detail() != null
+                    && services.policy.checkReasonDetail(
+                                    services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes())
+                            != null) {
+                effect = new TailItems.Effect(null, Reason.THROTTLED, effect.oldItem(), effect.keyHash());
+            }
             if (leader.hasOpenSnapshot && isBlind(operations.get(index))) {
                 itemBytes += effect.change() == null
                         ? 0

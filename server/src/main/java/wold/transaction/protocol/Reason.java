@@ -34,7 +34,7 @@ public record Reason(Code code, byte @Nullable [] detail, long keyLocator) {
         CONFLICT,
         INVALID,
         TABLE_DELETED,
-        /** The condition failed, and the requested old item exceeds the ledger's free capacity. */
+        /** The action failed, and its old item or message exceeds the ledger's free capacity. */
         THROTTLED
     }
 }
