@@ -161,6 +161,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L47](bug-l47-aborted-snapshot-epoch.md): A snapshot held part of a transaction.
 - [L48](bug-l48-recreated-staging-table.md): A restore publishes a recreated staging table.
 - [L50](bug-l50-concurrent-table-changes.md): `UpdateTimeToLive` confirmed a change that it had skipped.
+- [L51](bug-l51-write-to-lost-table.md): A write succeeded on a table that a recovery had lost.
 
 ### Security
 
@@ -238,6 +239,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H53](bug-h53-scan-with-many-shards.md): A Scan of a small table times out with 65,534 shards (partly fixed).
 - [H49](bug-h49-broadcast-burst.md): A burst of table changes exhausted the heap.
 - [H54](bug-h54-budget-stays-charged.md): A memory budget stays charged.
+- [H56](bug-h56-obsolete-disk-epochs.md): A disk from before a recovery stopped the recovered shards.
+- [H57](bug-h57-unfinished-recovery.md): `cluster recover` reported success before it had finished.
 
 ### Tests
 

@@ -6,12 +6,31 @@
 
 **Cause.** The first upgrade's witness and marker are outside the data directory, and proved that the copy had lost entries.
 
-**Fix.** Both now show the data format that wrote them: format 3 inverts the witness's checksums and negates the marker's identity. Earlier
-releases take them for damaged or foreign, and start as after a reboot. This release reads both forms, and discards a witnessed position once
-the earlier release has elected a leader on the copy. Both scripts pass.
+**Fix.** Format 3 has its own witness file and negates the marker's identity, so earlier releases start as after a reboot.
+This release discards a witnessed position once the earlier release has elected a leader on the copy. Both scripts pass.
 
 **Failed attempt.** Discarding the witness and marker for every directory of an earlier format lost commits ([L46](bug-l46-copy-from-before-upgrade.md)).
 
 **Tests.** `UpgradeRollbackTest.upgradeServesAfterTheEarlierReleaseHasServedTheCopies`, and those of L46.
 
 **Cost.** The first start after a rollback needs every site.
+
+## An interrupted upgrade, and a second rollback
+
+**Found by** a model tester of disk faults (`disks/interrupted_upgrade_keeps_witness`, `disks/second_rollback_blocks_upgrade`).
+
+**Causes.** Only the converting process knew that the log had an earlier format. And a second rollback to the same copy elects the same terms again.
+
+**Fix.** The data directory records its conversion before its format changes, and the witness handles each conversion once per shard.
+A replica also proves a rollback if it has become current under a new disk identity, which the earlier release's marker or witness shows. That needed every voter
+on that release. Both scripts pass, as do the two above and those of L46.
+
+**Open.** 0.1.0 has no witness. After a second rollback to it and a reboot, a log without a new highest term equals an old copy from the first rollback, which must not vote.
+`CommitWitnessTest.discardsAPositionAfterASecondRollbackToFormat1AndAReboot` is expected to fail.
+
+**Rejected.** Letting all voters agree on the rollback. One that has acted on the agreement no longer shows it, so a crash could strand the others.
+
+**Tests.** `UpgradeRollbackTest.upgradeServesAfterASecondRollbackToTheSameCopies` fails without the second proof. `ConversionFileTest` covers the stored record;
+only the script kills a real conversion.
+
+**Cost.** One small file in a converted directory.

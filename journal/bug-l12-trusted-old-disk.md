@@ -53,6 +53,20 @@ writes y in shard 2. Once the vote is dropped, the surviving disks are equal, an
 moment at which the third site left, which loses far more commits and needs old versions without a bound. A restored backup is such a state.
 `LostHistoryTest.keepsAllOrNoneOfATransaction` is expected to fail.
 
+**Partial fix.** That argument does not cover a transaction whose `Begin` or vote survives, in a replica's state or in its log in memory. Before the reset,
+the command reads those (`ScanAttempts`), compares them with the ends of the surviving logs, and lists each transaction that they do not prove whole.
+`PartialTransactionTest` compares the list with the items for seven cuts of the logs. One run each on real processes under load, with two nodes per site:
+
+| the surviving site's nodes | partial transactions | listed | lines |
+| --- | --- | --- | --- |
+| are killed 0.5 s apart, and replay their logs | 190 | 190 | 243 |
+| are cut off one after the other, and keep running | 469 | 30 | 70 |
+
+A running replica discards the entries that all members have. At most a ledger record remains, which names neither shards nor items.
+
+**Rejected.** Installing the surviving pending votes of such transactions. Without the `Decision`, a pending vote can stem from a duplicate `Prepare` and
+would apply twice. A `Decision` that its coordinator still retains completes the transaction already.
+
 **Cost.** A second sync per log frame, which doubles the log's disk operations. At up to 2,000 transactions per second, on four cores of a busy machine,
 a frame took a mean of 0.9 and 1.0 ms in two runs without it, and 1.7 and 1.0 ms with it. The peak was not measured.
 A recovery takes up to 11 minutes longer, and one of the metadata group revokes every key that is not named.

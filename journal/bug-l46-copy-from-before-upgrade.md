@@ -13,10 +13,20 @@ a position only if a log of the earlier format has a later term, which a quorum 
 
 **Rejected.** Accepting the copy if all replicas agree: two copies restored by mistake also agree with a site that was never upgraded.
 
-**Limit.** Starting an earlier release on a copy overwrites that node's marker, and 0.2.0 also its witness, even if no other site is rolled back. This follows from the code and was not run.
-
-**Tests.** `UpgradeRollbackTest.copyFromBeforeTheUpgradeAndAnEmptyDiskElectNoLeader`, `WitnessFileTest.keepsRecordsUntilALogOfTheEarlierFormatHasALaterTerm` and
-`DiskFaultTest.markerOfAnUpgradeContradictsAnOldCopyOnlyForThisRelease` fail if the discard is unconditional.
-`UpgradeTest.upgradesUnchangedCopiesAgainOnlyWithoutTheLaterWitnesses` runs real processes on both earlier formats.
+**Tests.** `UpgradeRollbackTest.copyFromBeforeTheUpgradeAndAnEmptyDiskElectNoLeader` and
+`DiskFaultTest.markerOfAnUpgradeContradictsAnOldCopyOnlyForThisRelease` fail if the discard is unconditional. `CommitWitnessTest` lists the cases.
 
 **Cost.** To upgrade restored copies that the earlier release has not served, the operator must delete the witnesses and markers.
+
+## One start of the earlier release erased the witness
+
+**Found by** a model tester of disk faults (`disks/earlier_release_erases_witness`), with the same loss.
+
+**Cause.** Both releases used one witness file, and 0.2.0 overwrites it even without a quorum.
+
+**Fix.** This release has its own file name. It imports and syncs the positions of 0.2.0, and deletes that file once the directory is converted.
+That replaces the inverted checksums. The earlier release still overwrites the marker, which equals a reboot. The script passes.
+
+**Test.** `UpgradeTest.upgradesUnchangedCopiesAgainOnlyWithoutTheLaterWitnesses` erases the file of 0.2.0, and fails if the name is shared.
+
+**Cost.** The witness has 64 bytes per shard instead of 32.

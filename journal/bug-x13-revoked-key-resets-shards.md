@@ -7,8 +7,12 @@
 **Fix.** An order for a data shard waits for a strong read of the map, so `cluster recover` resets the metadata group first. The source of any order also
 waits until it has the newest map that a member of the shard reports. The key must be in that map.
 
-**What cannot be fixed.** If the metadata group lost the revocation and no node has it, the survivors equal those of an execution without it, in which
-that key must be able to recover the cluster. `LostHistoryTest.refusesTheOrdersOfAKeyWhoseRevocationIsLost` is expected to fail.
+**Second fix.** The witnesses usually outlive the data disks. Each now records the last 1,024 revocations of admin keys, and the source refuses a key that
+a member has seen revoked after the source's map. `LostHistoryTest.refusesTheOrdersOfAKeyWhoseRevocationIsLost` was expected to fail before.
+If every surviving admin key was revoked, the operator must first delete the witnesses.
+
+**What cannot be fixed.** If no disk or witness has the revocation, the survivors equal those of an execution without it, in which
+that key must be able to recover the cluster. `refusesTheOrdersOfAKeyWhoseRevocationIsLostWithTheWitnesses` is expected to fail.
 
 **`FoundShards` is refuted.** A revocation stores a map, and a node with a stored map ignores the call. A node without one accepts only the first key, and
 only if its witness is empty or a peer has no map either. The call then founds only a shard whose members are all empty, have no witness, and
