@@ -45,7 +45,6 @@ class RecoveryUnderLoadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "H3: transactions are late while the leaders return", withExceptions = AssertionError.class)
     void staysOnTimeWhileTheLeaderSiteReturns() {
         OpenLoad load = createLoadWithoutSiteA();
         load.cluster.listSite(SITE_A).forEach(SimulatedMachine::startProcess);

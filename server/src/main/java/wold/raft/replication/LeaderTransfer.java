@@ -6,7 +6,7 @@ import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
 
 /**
- * Hands leadership to another voter. The leader first refuses new work while work in progress drains. It then freezes
+ * Hands leadership to another voter. The leader refuses new work, and at its next tick freezes
  * the log: later entries stay in memory only, so the target's log cannot fall behind, and they are dropped when the
  * target's term arrives. It serves until then, and simply resumes if the target does not campaign.
  */
@@ -35,7 +35,6 @@ public final class LeaderTransfer {
         if (loop.nowNanos >= nextAttemptNanos) {
             target = newTarget;
             leader.isTransferring = true;
-            phaseDeadlineNanos = loop.nowNanos + 4 * loop.settings.retryNanos();
             leader.expediteEntries();
             group.requestTicks();
         }
@@ -46,17 +45,16 @@ public final class LeaderTransfer {
         if (member == null) {
             return;
         }
-        boolean isPhaseOver = loop.nowNanos >= phaseDeadlineNanos;
-        if (!member.canLead() || (isLogFrozen && isPhaseOver)) {
+        if (!member.canLead() || (isLogFrozen && loop.nowNanos >= phaseDeadlineNanos)) {
             abortTransfer();
             return;
         }
-        if (!isLogFrozen && (isPhaseOver || group.getCommitIndex() == group.getLastIndex())) {
+        if (!isLogFrozen) {
             leader.writeEntries();
             isLogFrozen = true;
             phaseDeadlineNanos = loop.nowNanos + member.peer.getReplyTimeoutNanos();
         }
-        if (isLogFrozen && leader.getUnsyncedBatch() == 0 && loop.nowNanos >= timeoutNowNanos) {
+        if (leader.getUnsyncedBatch() == 0 && loop.nowNanos >= timeoutNowNanos) {
             loop.reachFaultPoint("raft.beforeLeaderTransfer");
             timeoutNowNanos = loop.nowNanos + loop.settings.retryNanos();
             group.sendMessage(member.nodeId, new RaftMessage.TimeoutNow(group.getTerm(), leader.getWrittenIndex()));

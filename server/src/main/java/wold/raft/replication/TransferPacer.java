@@ -7,10 +7,8 @@ import wold.raft.RaftLoop;
  * all shards at once would stall every transaction (journal/failover.md).
  */
 public final class TransferPacer {
-    /** All of a loop's groups move within this many heartbeat intervals. Until then leaders are in two sites. */
-    private static final double HEARTBEATS_PER_HANDOVER = 2;
-    /** The same for a node that is saturated or shuts down, and so must not keep its leaders. */
-    private static final double HEARTBEATS_PER_URGENT_HANDOVER = 0.5;
+    /** All of a loop's groups move within this many heartbeat intervals. Until then wide transactions hold their marks longer. */
+    private static final double HEARTBEATS_PER_HANDOVER = 0.5;
     /** The same while either node lags, because the resends to stalled shards add to its load. */
     private static final double HEARTBEATS_PER_LAGGING_HANDOVER = 8;
 
@@ -29,7 +27,7 @@ public final class TransferPacer {
         boolean isUrgent = isShed || loop.isShuttingDown;
         double heartbeatCount = isPeerLagging || (loop.isLagging() && !isUrgent)
                 ? HEARTBEATS_PER_LAGGING_HANDOVER
-                : isUrgent ? HEARTBEATS_PER_URGENT_HANDOVER : HEARTBEATS_PER_HANDOVER;
+                : HEARTBEATS_PER_HANDOVER;
         long handoverNanos = (long) (heartbeatCount * loop.settings.heartbeatNanos());
         // The credit allows several transfers in one tick. An urgent handover also makes up for the long ticks of a
         // starved loop.
