@@ -152,6 +152,21 @@ class FullFollowerTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void sendsASnapshotIfTheBacklogDoesNotFit(int crashedNodeId) {
+        cluster.getNode(3).storage.reservePercent = 5;
+        pauseFollower();
+        cluster.appendCommands(100, 10_000);
+        cluster.runFor(2_000);
+        long commitIndex = leader.getCommitIndex();
+
+        cluster.getNode(crashedNodeId).crash();
+        cluster.runUntil(20_000, () -> cluster.getNode(3).getStatus(0).appliedIndex() >= commitIndex);
+
+        assertThat(cluster.getNode(3).storage.hasRequiredSnapshot).isTrue();
+    }
+
     @Test
     void logsNoEpochRenewalOnAFullDisk() {
         cluster.getNode(2).storage.reservePercent = 0;

@@ -76,6 +76,9 @@ public final class Progress {
     /** Whether the member stays in {@link Mode#PROBING} because its disk is full. */
     private boolean isPaused;
 
+    /** When {@code matchIndex} last advanced, or the member last had space or no backlog to receive. */
+    private long progressNanos;
+
     private long nextSnapshotNanos;
 
     Progress(RaftGroup group, Leader leader, int nodeId) {
@@ -88,6 +91,7 @@ public final class Progress {
         this.sentIndex = leader.getWrittenIndex();
         this.retainedIndex = group.spilledLog.getBaseIndex();
         this.replyNanos = loop.nowNanos;
+        this.progressNanos = loop.nowNanos;
         if (peer.isSuspected()) {
             mode = Mode.PROBING;
         }
@@ -202,7 +206,10 @@ public final class Progress {
             quorumIndex = Math.max(quorumIndex, index);
             quorumRound = Math.max(quorumRound, round);
         }
-        matchIndex = Math.max(matchIndex, index);
+        if (index > matchIndex) {
+            matchIndex = index;
+            progressNanos = loop.nowNanos;
+        }
         retainedIndex = Math.max(retainedIndex, index);
         if (windowBytes > 0 && matchIndex >= Math.min(windowEndIndex, log.getBaseIndex())) {
             shrinkWindow(matchIndex >= windowEndIndex ? 0 : log.getByteCount(matchIndex, windowEndIndex));
@@ -310,16 +317,19 @@ public final class Progress {
     /**
      * Pauses a full member that no quorum needs. Deletions through {@code deletionIndex} still reach it, since they free its
      * space: in the log while half of its reserve is left, and then in a snapshot, whose size the receiver limits.
+     * A member without space for its backlog is offered a snapshot too, which can be smaller.
      */
     void limitDiskUse(boolean isNeeded, long deletionIndex) {
         boolean lacksDeletions = matchIndex < deletionIndex;
         boolean wasPaused = isPaused;
         isPaused = isDiskFull() && !isNeeded && !isRecovering() && (isReserveLow() || !lacksDeletions);
+        if (isPaused || !isReserveLow() || matchIndex >= leader.getWrittenIndex()) {
+            progressNanos = loop.nowNanos;
+        }
+        boolean isDroppingBacklog = loop.nowNanos - progressNanos > SnapshotSender.getTimeoutNanos(loop.settings);
         if (isPaused != wasPaused && snapshotSender == null) {
             sendProbe();
-        } else if (isPaused
-                && lacksDeletions
-                && mode == Mode.PROBING
+        } else if ((isPaused ? lacksDeletions && mode == Mode.PROBING : isDroppingBacklog && mode != Mode.SNAPSHOT)
                 && isReachable()
                 && loop.nowNanos >= nextSnapshotNanos) {
             nextSnapshotNanos = loop.nowNanos + TIMEOUTS_PER_RECLAIMING_SNAPSHOT * loop.settings.electionTimeoutNanos();
