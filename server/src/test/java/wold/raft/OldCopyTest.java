@@ -79,6 +79,27 @@ class OldCopyTest {
         assertNoLeaderAfterRestart();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void peerRecognizesACopyThatWasMadeWhileADiskWasFull(int fullNodeId) {
+        assertCopyIsRecognized(fullNodeId, 5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L2: a node without space in its log stores no renewal",
+            withExceptions = AssertionError.class)
+    void peerRecognizesACopyThatWasMadeWhileItsLogLackedSpace() {
+        assertCopyIsRecognized(3, 0);
+    }
+
+    private void assertCopyIsRecognized(int fullNodeId, int reservePercent) {
+        cluster.getNode(fullNodeId).storage.pressure = Pressure.DISK_FULL;
+        cluster.getNode(fullNodeId).storage.reservePercent = reservePercent;
+        commitAndRollBack(() -> cluster.runFor(12_000));
+        assertNoLeaderAfterRestart();
+    }
+
     @Test
     void peerStoresDeferredEpochsOnceItHasSpace() {
         commitAndRollBack(() -> {
