@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.ByteReader;
 
-/** The leader's messages to node 3 share one FIFO queue, in which only snapshot chunks take time. */
-class SlowLinkSnapshotTest {
+/** The leader's messages to node 3 share one FIFO queue, in which only snapshot chunks and large appends take time. */
+class SlowLinkTest {
     private static final RaftSettings SMALL = TestCluster.SMALL_SETTINGS;
     private static final RaftSettings SETTINGS = new RaftSettings(
             SMALL.lazyDelayNanos(),
@@ -34,6 +34,7 @@ class SlowLinkSnapshotTest {
 
     private final List<ChunkId> sentChunks = new ArrayList<>();
     private final Set<Integer> sequencesToDrop = new TreeSet<>();
+    private int largeAppendCount;
     private long queueEndNanos;
     private long delayNanos;
 
@@ -81,11 +82,37 @@ class SlowLinkSnapshotTest {
         assertThat(cluster.getNode(1).host.getStatistics().sentSnapshotCount()).isOne();
     }
 
+    @Test
+    void sendsALogBacklogOnce() {
+        TestCluster cluster = TestCluster.startCluster(3, 3, 4, RaftSettings.DEFAULT);
+        cluster.getNode(3).crash();
+        cluster.runFor(1_000);
+        cluster.appendCommands(10, RaftSettings.DEFAULT.maxAppendBytes());
+        cluster.runFor(1_000);
+        cluster.getNode(2).crash();
+        limitLinkRate(cluster, 1_000);
+
+        cluster.getNode(3).start();
+        cluster.runFor(1_000);
+        cluster.runUntil(
+                120_000,
+                () -> cluster.getNode(3).stateMachines.values().stream()
+                        .allMatch(stateMachine -> stateMachine.commandCount == 10));
+
+        assertThat(largeAppendCount).isEqualTo(4 * 10);
+    }
+
     private TestCluster startTransfer(int shardCount, int chunkMillis) {
         TestCluster cluster = TestCluster.startCluster(3, 3, shardCount, SETTINGS);
         cluster.getNode(1).storage.scratchFile.freeDiskBytes = 0;
         cluster.getNode(3).crash();
         cluster.runUnderLoad(8_000);
+        limitLinkRate(cluster, chunkMillis);
+        cluster.getNode(3).start();
+        return cluster;
+    }
+
+    private void limitLinkRate(TestCluster cluster, int messageMillis) {
         cluster.isLost = envelope -> {
             delayNanos = 0;
             if (envelope.senderId() != 1 || envelope.targetId() != 3) {
@@ -100,13 +127,14 @@ class SlowLinkSnapshotTest {
                     return true;
                 }
                 sentChunks.add(new ChunkId(envelope.shard(), chunk.sequence()));
-                queueEndNanos += MILLISECONDS.toNanos(chunkMillis);
+                queueEndNanos += MILLISECONDS.toNanos(messageMillis);
+            } else if (envelope.body().length > RaftSettings.DEFAULT.maxAppendBytes()) {
+                largeAppendCount++;
+                queueEndNanos += MILLISECONDS.toNanos(messageMillis);
             }
             delayNanos = queueEndNanos - cluster.nowNanos;
             return false;
         };
         cluster.jitterNanos = () -> delayNanos;
-        cluster.getNode(3).start();
-        return cluster;
     }
 }

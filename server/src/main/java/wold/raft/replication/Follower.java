@@ -93,6 +93,8 @@ public final class Follower {
         long commitIndex = body.readVarlong();
         long leaderRetainedIndex = body.readVarlong();
         long backlogBytes = body.readVarlong();
+        // As in handleSnapshotChunk, the check counts an append of a catch-up as a contact.
+        isLeaderUnverified = backlogBytes > 0 && loop.rollbackDetector.isAwaitingEcho(senderId);
         long leaderBatch = body.readVarlong();
         if (leaderBatch != 0) {
             leaderNonce = body.readLong();
