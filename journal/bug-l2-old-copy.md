@@ -22,7 +22,7 @@ all sites. Two old copies equal two reboots in the same way.
 **Failed attempt.** Counting a rebooted replica as incomplete whenever another is empty stops both executions. It failed
 `lossOfOneSiteHealsAfterEveryMachineRebooted`, `RandomScheduleTest` and six more tests, and would miss two old copies.
 
-**Limit.** A full disk renews no epoch, so that it does not consume its reserve.
+**Limit.** A node renews no epoch while its log has no space left. Any other full disk does, which `OldCopyTest.peerRecognizesACopyOfAFullDisk` shows; it failed before.
 
 **Tests.** In `OldCopyTest`, `peerRecognizesACopyOfAnIdleShard` and `repeatedStartsDoNotMakeACopyCurrent` failed before this fix.
 `oldCopyWithItsWitnessAndAnEmptyDiskElectNoLeader` is expected to fail.
@@ -41,6 +41,6 @@ space. The epoch of a new recovery is still written at once. The script passes, 
 **Tests.** In `FullFollowerTest`, `logsNoEpochRenewalOnAFullDisk` and `batchesTheEpochRenewalsOfIdleShards` failed before.
 `OldCopyTest.peerStoresDeferredEpochsOnceItHasSpace` covers the later write.
 
-**Cost.** A node that restarts with under 61 MiB free forgets the deferred renewals, so it does not recognize a peer's copy from that period.
+**Cost.** A node that restarts while its log has no space forgets the deferred renewals, so it does not recognize a peer's copy from that period.
 
 **Limit.** Clock entries, one per 10 s for the metadata group and each shard with tokens, still use the log of a disk without a free byte.
