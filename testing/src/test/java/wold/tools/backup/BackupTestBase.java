@@ -127,7 +127,7 @@ abstract class BackupTestBase {
     }
 
     Run runImport(Path input, String options) {
-        return runRestore(input, "--partition-key id:S --sort-key rank:N " + options);
+        return runRestore(input, "--partition-key id:S --sort-key rank:N --skip-token-wait " + options);
     }
 
     Run runRestore(Path input, String options) {

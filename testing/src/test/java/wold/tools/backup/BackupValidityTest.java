@@ -235,7 +235,7 @@ class BackupValidityTest extends BackupTestBase {
         Files.writeString(
                 summary, Files.readString(summary).replace("\"itemCount\": 0", "\"itemCount\": " + fileCount));
         Process restore = startJava(
-                "-XX:+UseG1GC -Xmx384m -XX:+ExitOnOutOfMemoryError wold.tools.Main restore --partition-key id:S --cluster %s --input %s"
+                "-XX:+UseG1GC -Xmx384m -XX:+ExitOnOutOfMemoryError wold.tools.Main restore --skip-token-wait --partition-key id:S --cluster %s --input %s"
                         .formatted(cluster.getClusterFilePath(), export));
         String output = new String(restore.getInputStream().readAllBytes(), UTF_8);
         assertThat(new Run(restore.waitFor(), output).requireSuccess()).contains("Loaded " + fileCount + " items");
@@ -286,6 +286,11 @@ class BackupValidityTest extends BackupTestBase {
         runBackup(directory.resolve("second"), "--table renamed").requireSuccess();
         client.callCluster("DeleteTable", Map.of("TableName", "original"));
         assertRestoreWaits(directory.resolve("second"), "--table renamed:original", "original");
+    }
+
+    @Test
+    void waitsForTokensWhateverTheAgeOfAnExportFromAws() throws Exception {
+        assertRestoreWaits(writeExport("migrated", createItems(1)), "--partition-key id:S", "migrated");
     }
 
     private void assertRestoreWaits(Path input, String options, String name) throws Exception {

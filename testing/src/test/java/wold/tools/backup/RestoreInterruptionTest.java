@@ -21,7 +21,7 @@ import wold.tools.cluster.AdminClient;
 
 /** Restores that a proxy stops or delays at a chosen request. */
 class RestoreInterruptionTest extends BackupTestBase {
-    private static final String KEYS = "--partition-key id:S --sort-key rank:N";
+    private static final String KEYS = "--partition-key id:S --sort-key rank:N --skip-token-wait";
     private static final String LAST_ID = "m299";
     private static final Map<String, Object> LAST_KEY = Map.of("id", Map.of("S", LAST_ID), "rank", Map.of("N", "299"));
 

@@ -20,7 +20,7 @@ record BackupDirectory(Path path) {
     static final String FILE_LIST_NAME = "manifest-files.json";
 
     /** No AWS account has this id. */
-    static final String ARN_ACCOUNT = ":000000000000:";
+    private static final String ARN_ACCOUNT = ":000000000000:";
 
     Path getManifestFile() {
         return path.resolve("backup.json");

@@ -2,8 +2,6 @@ package wold.tools.backup;
 
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import wold.item.TableDefinition;
 import wold.tools.bench.Parallel;
 import wold.tools.cluster.AdminClient;
@@ -22,11 +19,11 @@ import wold.tools.cluster.CommandException;
 
 /** One run of {@code wold restore}. It changes nothing before the names and all checksums have passed their checks. */
 final class Restore {
-    /** The ten minutes in which a client may resend a token, and one for the drift of the monotonic clock. */
-    static final Duration TOKEN_WAIT = Duration.ofMinutes(11);
-
-    /** A DynamoDB export has no transaction that Wold confirmed, and AWS sets its time. An older one needs no wait. */
-    private static final Duration EXPORT_TOKEN_AGE = Duration.ofDays(1);
+    /**
+     * The ten minutes in which a client may resend a token, ten for which that request's signature can be valid, and two
+     * that cover the drift of the monotonic clock and the rest of a ledger record's lifetime.
+     */
+    static final Duration TOKEN_WAIT = Duration.ofMinutes(22);
 
     private record Target(TableExport export, String name, RestoreState state) {}
 
@@ -76,7 +73,7 @@ final class Restore {
         // A resent request cannot apply to a table under a name that its items never had.
         if (!options.skipsTokenWait
                 && targets.stream().anyMatch(target -> target.export().schema().mayHaveHadName(target.name()))) {
-            waitForTokenExpiry(startNanos, exports.getFirst().dynamoDbExportTime());
+            waitForTokenExpiry(startNanos);
         }
         var counter = new ItemCounter(cluster, options.concurrency, throttle);
         targets.forEach(target -> target.state().requireAllItems(counter));
@@ -183,12 +180,8 @@ final class Restore {
      * A backup has no ledger, so a token whose transaction it contains would apply again in another cluster. Its times
      * come from a wall clock, so all that is known of its age is that it existed at {@code startNanos}.
      */
-    private void waitForTokenExpiry(long startNanos, @Nullable Instant dynamoDbExportTime) {
+    private void waitForTokenExpiry(long startNanos) {
         Duration remaining = TOKEN_WAIT.minusNanos(System.nanoTime() - startNanos);
-        if (dynamoDbExportTime != null) {
-            remaining = Collections.min(
-                    List.of(remaining, Duration.between(Instant.now(), dynamoDbExportTime.plus(EXPORT_TOKEN_AGE))));
-        }
         if (remaining.isPositive()) {
             log.printf(
                             "Waiting %d s, because clients may still resend transactions that the backup contains. See --skip-token-wait.%n",

@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -17,22 +16,14 @@ import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.tools.cluster.CommandException;
 
-/** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0.
- *
- * @param dynamoDbExportTime null if Wold wrote the export
- */
-record TableExport(
-        TableSchema schema,
-        Path directory,
-        List<DataFile> files,
-        int epoch,
-        @Nullable Instant dynamoDbExportTime) {
+/** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0. */
+record TableExport(TableSchema schema, Path directory, List<DataFile> files, int epoch) {
     private static final int MAX_SEARCH_DEPTH = 8;
 
     /** Only an export that Wold wrote has {@code woldTableId} and {@code woldEpoch}, since release 0.3.0. */
     private record Summary(
             String tableArn,
-            Instant exportTime,
+
             long itemCount,
             @JsonSetter(nulls = Nulls.SET) @Nullable String woldTableId,
             @JsonSetter(nulls = Nulls.SET) @Nullable Integer woldEpoch) {}
@@ -73,8 +64,7 @@ record TableExport(
                         table.schema(),
                         backup.getExportDirectory(table.schema().name()),
                         table.files(),
-                        manifest.epoch(),
-                        null))
+                        manifest.epoch()))
                 .toList();
     }
 
@@ -123,9 +113,6 @@ record TableExport(
                 TableSchema.createWithTableId(tableName, keys, summary.woldTableId()),
                 summaryFile.resolveSibling(".").normalize(),
                 files,
-                Objects.requireNonNullElse(summary.woldEpoch(), 0),
-                json.path("exportArn").asString("").contains(BackupDirectory.ARN_ACCOUNT)
-                        ? null
-                        : summary.exportTime());
+                Objects.requireNonNullElse(summary.woldEpoch(), 0));
     }
 }
