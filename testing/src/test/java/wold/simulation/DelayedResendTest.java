@@ -78,33 +78,6 @@ class DelayedResendTest {
         assertWriteCounts(1);
     }
 
-    /** The backup of another cluster may have the first request's write, of which this cluster has no record. */
-    @ParameterizedTest
-    @ValueSource(strings = {"UpdateItem", "TransactWriteItems", "BatchWriteItem"})
-    void refusesAWriteThatWasSignedBeforeARestoresWaitEnded(String operation) {
-        String body = switch (operation) {
-            case "UpdateItem" -> UPDATE.formatted("plain");
-            case "TransactWriteItems" -> TRANSACTION;
-            default -> "{'RequestItems':{'accounts':[{'PutRequest':{'Item':{'k':{'S':'batch'}}}}]}}";
-        };
-        String stagingName = "accounts.restoring-0123456789abcdef";
-        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(stagingName));
-        long publishSeconds = SimulatedProcess.WALL_EPOCH_MILLIS / 1000 + scenario.scheduler.getNanos() / SECOND;
-        api.resendContext = new ResendContext(publishSeconds, 0);
-        api.sendSuccessfulRequest(
-                "PublishTables", "{'Tables':[{'TableName':'accounts','StagingTableName':'" + stagingName + "'}]}");
-
-        api.resendContext = new ResendContext(publishSeconds - 60, 0);
-        assertThat(SimulatedApi.getErrorType(api.sendRequest(operation, body))).isEqualTo("ServiceUnavailable");
-        assertThat(api.sendSuccessfulRequest("Scan", "{'TableName':'accounts'}")
-                        .path("Items")
-                        .size())
-                .isZero();
-
-        api.resendContext = new ResendContext(publishSeconds - 20, 0);
-        api.sendSuccessfulRequest(operation, body);
-    }
-
     @Test
     void replaysACommitToADelayedResendAfterALateCancellation() {
         sendFirstWrites(0);

@@ -108,10 +108,6 @@ final class BatchWriteRequest implements Runnable {
 
     @Override
     public void run() {
-        if (entries.stream().map(Entry::schema).anyMatch(call::mayRepeatRestoredWrite)) {
-            call.sendResponse(Failures.SIGNED_BEFORE_RESTORE);
-            return;
-        }
         resendDeadlineNanos = call.getContext().loop().clock().getNanos() + RESEND_TIMEOUT_NANOS;
         for (Entry entry : entries) {
             Operation operation = entry.operation();

@@ -27,8 +27,6 @@ public final class Failures {
     static final Response NEWER_TABLE = ApiError.UNAVAILABLE.toResponse(
             NOT_STARTED
                     + "by its arrival or its X-Amz-Date, it may have been sent before the table of this name was created. Sign it again, and check the clients' clocks");
-    static final Response SIGNED_BEFORE_RESTORE = ApiError.UNAVAILABLE.toResponse(
-            NOT_STARTED + "its X-Amz-Date precedes the restore of its table, whose backup may have this write already");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
             "The outcome of this request is unknown: no answer arrived before its deadline. It may or may not apply");
 

@@ -22,11 +22,6 @@ record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
         return ageMillis < 0 || isDatedBeforeActivation(history, ageMillis < EQUAL_DATE_WINDOW_MILLIS ? 1 : 0);
     }
 
-    /** Returns whether a write may be a resend of one that the table's backup has. A restore ends 60 s after the last such resend has left. */
-    boolean mayRepeatRestoredWrite(TableHistory history) {
-        return isDatedBeforeActivation(history, MAX_OFFSET_SECONDS + 5);
-    }
-
     private boolean isDatedBeforeActivation(TableHistory history, long minDifferenceSeconds) {
         long ageMillis = arrivalMillis - history.activationMillis();
         long activationSeconds =

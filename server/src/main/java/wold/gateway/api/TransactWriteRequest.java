@@ -44,7 +44,6 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     private Digest payload;
     private boolean triedInheritedPayload;
-    private boolean mayRepeatRestoredWrite;
 
     /** The answer, unless the token has an outcome, if the actions do not fit the current tables or validation rules. */
     private @Nullable Rejection rejection;
@@ -137,7 +136,6 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     private void bindOperation(KeySchema schema, Operation operation) {
         operations.add(operation);
-        mayRepeatRestoredWrite |= call.mayRepeatRestoredWrite(schema);
         if (WritePrograms.isWrite(operation.program())) {
             restorePoints.add(schema.getTable().history().restorePoint());
         }
@@ -201,9 +199,7 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     @Override
     public void run() {
-        if (mayRepeatRestoredWrite) {
-            call.sendResponse(Failures.SIGNED_BEFORE_RESTORE);
-        } else if (rejection == null) {
+        if (rejection == null) {
             call.releaseInput(this::rebindTables);
             if (capacityDetail.isRequested()) {
                 operations.forEach(operation -> WritePrograms.requireOldItemSize(operation.program()));

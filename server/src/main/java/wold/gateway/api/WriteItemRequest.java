@@ -76,10 +76,6 @@ final class WriteItemRequest implements Runnable {
 
     @Override
     public void run() {
-        if (call.mayRepeatRestoredWrite(body.write().schema())) {
-            call.sendResponse(Failures.SIGNED_BEFORE_RESTORE);
-            return;
-        }
         Operation operation = body.write().operation();
         if (body.capacityDetail().isRequested()) {
             WritePrograms.requireOldItemSize(operation.program());

@@ -294,13 +294,18 @@ class BackupValidityTest extends BackupTestBase {
     }
 
     private void assertRestoreWaits(Path input, String options, String name) throws Exception {
+        long startNanos = System.nanoTime();
         Process restore = startRestore(input, options);
         try {
-            assertThat(restore.inputReader(UTF_8)
-                            .lines()
-                            .filter(line -> line.startsWith("Waiting"))
-                            .findFirst())
-                    .isPresent();
+            String waitLine = restore.inputReader(UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("Waiting"))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(Duration.ofSeconds(Long.parseLong(waitLine.split(" ", 3)[1]))
+                            .plusNanos(System.nanoTime() - startNanos))
+                    .as("the ten minutes of resends, and the validity of the last one's signature")
+                    .isGreaterThan(Duration.ofMinutes(20));
             assertThat(listTables()).doesNotContain(name);
         } finally {
             restore.destroyForcibly().waitFor();
