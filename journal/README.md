@@ -101,6 +101,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [peak-on-real-machines](peak-on-real-machines.md): Runs at 150,000/s on separate machines.
 - [faults-on-real-machines](faults-on-real-machines.md): Power loss, one-way partitions and clock steps on separate machines.
 - [promise-check](promise-check.md): The guarantees against recorded histories.
+- [leads-backup](leads-backup.md): Verdicts on the leads about backups and restores.
 - [leads-storage-and-scale](leads-storage-and-scale.md): Verdicts on a review's leads about threads and very many shards.
 - [safety-review](safety-review.md): Defects found in the safety fixes of 0.2.0, and how their tests fail on 0.1.0.
 - [cost-of-correctness](cost-of-correctness.md): Latency and CPU time before and after the fixes of 0.3.0.
@@ -159,7 +160,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L45](bug-l45-table-id-reuse.md): After a recovery, a request for a lost table deleted another table's item.
 - [L46](bug-l46-copy-from-before-upgrade.md): A copy from before the upgrade overrode an intact witness and marker.
 - [L47](bug-l47-aborted-snapshot-epoch.md): A snapshot held part of a transaction.
-- [L48](bug-l48-recreated-staging-table.md): A restore publishes a recreated staging table.
+- [L48](bug-l48-recreated-staging-table.md): A restore published a recreated staging table.
 - [L50](bug-l50-concurrent-table-changes.md): `UpdateTimeToLive` confirmed a change that it had skipped.
 - [L51](bug-l51-write-to-lost-table.md): A write succeeded on a table that a recovery had lost.
 

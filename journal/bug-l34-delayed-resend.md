@@ -25,8 +25,8 @@ must replay the first and apply the second. Likewise, once a record is discarded
 lags as much as the node's. Refusing both by another node's clock was rejected on paper: one wrong clock would then stop correct clients' writes, or
 every loop would have to poll two sites. `appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded` is expected to fail.
 
-**After a restore.** A delayed resend could outlast the wait of 11 minutes, and apply again in the new cluster. A longer wait would double every recovery's downtime.
-Instead, a restored table refuses writes that are dated 30 s or more before its publication. The three cases of `refusesAWriteThatWasSignedBeforeARestoresWaitEnded` fail without that.
+**After a restore.** A delayed resend could outlast the wait of 11 minutes, and apply again in the new cluster. A restored table first refused writes that were dated before its publication,
+but that depended on two wall clocks. The [wait](bug-l8-token-wait-wall-clocks.md#the-wait) now covers the delay.
 
 **Tests.** `ArrivalStampTest`, `DelayEstimatorTest`, `TokenLedgerTest` and `DelayedResendTest`, whose cases with a delay in the network fail without the rule.
 `appliesOnceIfAProxyDelaysTheResendOfAnotherHost` is expected to fail.
@@ -41,4 +41,4 @@ No stored format changes. `replaysACommitToADelayedResendAfterALateCancellation`
 **Scripts.** `clients/delayed_resend_applies_twice` and `core/delayed_resend_applies_twice` pass.
 
 **Cost.** A token takes 64 bytes for 1,270 s, instead of 56 bytes for 615 s in 0.2.0: 2.4 times the memory. Returned items occupy their disk budget twice as
-long, and a full ledger throttles twice as long. After a restore, a client whose clock lags by over 30 s gets 503 for the excess.
+long, and a full ledger throttles twice as long.

@@ -2,62 +2,57 @@
 
 **Found by.** The manual described it, and a model tester showed it: `operator/known_l8_backup_omits_tokens`.
 
-**Symptom.** With the source's clock 11 minutes behind, the restore did not wait, and a resend debited twice.
+**Symptom.** With the source's clock 11 minutes behind, the restore did not wait, and a resend debited twice. In the source cluster, a token
+from after the snapshot was reported as committed without its writes.
 
-**Cause.** The wait compared the manifest's time with the restoring machine's wall clock.
+**Cause.** The wait compared the manifest's time with the restoring machine's wall clock. A ledger record did not say which table had its write.
 
-**Fix.** The tables get their names 11 minutes after the command's start, by its monotonic clock. Loading runs during that time. A
-DynamoDB export, whose tokens Wold never confirmed, still skips the wait by a wall clock, but only when it is a day old.
+## The wait
 
-**Test.** `BackupValidityTest.waitsForTokensWhateverTheSourcesWallClockSaid`, which fails with the old tool.
+**Fix.** The tables get their names 22 minutes after the command's start, by its monotonic clock. That covers the ten minutes of resends, the
+validity of a delayed resend's signature, and the lifetime of a ledger record. It applies to exports from AWS too. A renamed table skips it only if
+`backup.json` shows that it was never restored, and so never had another name.
 
-**Cost.** Without `--skip-token-wait`, each run that keeps a name takes at least 11 minutes, even for an old backup.
+**Tests.** The three `waitsForTokens` tests of `BackupValidityTest`. Each failed without its part of the fix.
+
+**Cost.** Without `--skip-token-wait`, a restore takes at least 22 minutes, even for an old backup or a migration from AWS.
 
 ## In the source cluster
 
-After `DeleteTable` and `--skip-token-wait`, a plain write's retry applied twice, because its id digests the table's id
-(`check-backup/restore_doubles_plain_write`, by the model tester of the first fix). A token from after the snapshot was reported as committed without its writes.
+**Failed attempts.** The first fix gave a table the id of the one that was backed up, and evaluated a reverted write again under a derived ledger key.
+Model testers then broke each version of it:
 
-**Fix.** A backup stores each table's `LineageId`. A table that is restored in its cluster under its name gets a `RestorePoint`, and identifies plain writes
-by the original table's id. Each ledger record stores the last snapshot that lacks its write, and the last restore of its tables. A reverted write
-runs again under a derived ledger key, so its first record still answers if a later backup is restored next. A partly reverted transaction gets 500.
+| script | hole |
+| --- | --- |
+| `check-backup/restore_doubles_plain_write` | Before that fix, a plain write's id digested the new table's id |
+| `export_restore_doubles_plain_write` | A table that was restored as an export had no original id |
+| `second_restore_misreports_plain_write` | A second restore made the first evaluation valid again. The evaluations then became a chain of keys |
+| `restore_after_recovery_confirms_reverted_write` | A saturated epoch counted as present |
+| `nested_restore_rejects_applied_write` | A third restore selected the wrong evaluation of the chain |
+| `renamed_restore_doubles_write` | A rename lost the original id, and did not wait |
 
-**Rejected on paper.** Refusing `--skip-token-wait` there would delay the most common recovery by 11 minutes.
+`DescribeTransaction`, and a gateway that had missed the deletion, still reported a reverted commit.
 
-**Tests.** Three cases of `RestoredTableResendTest` fail without the restore point, and `ReplayClusterTest` runs the commands. Both scripts pass.
+**Fix.** A write is never evaluated again, so it has one record and cannot apply twice. The cluster map keeps the last deletion of each name
+(`TableDeletions`), and every table of that name identifies plain writes by the same id, whatever the backup says. A record has the count of deletions
+that preceded it. Its success is replayed only if it followed the deletion, or went to the very table that was backed up, before the snapshot. Any other
+gets status 500, as does one with a saturated epoch or from an earlier release. A leader replays no success for a dropped table, so a stale gateway refreshes its catalog.
 
-**Cost.** The record shares one word with the date of [L34](bug-l34-delayed-resend.md).
+**Tests.** `RestoredTableResendTest` has each case and six seeded sequences of restores and renames; 17 of its 19 runs failed before. `RecordOriginTest` and
+`TableDeletionsTest` cover the bounds, and `ReplayClusterTest` runs the commands.
 
-## Exports
+**Scripts.** The first script and the first two of the table pass unchanged. `renamed_restore_doubles_write` now waits, and its copy with `--skip-token-wait` passes.
+The copies of `second_restore_misreports_plain_write`, `restore_after_recovery_confirms_reverted_write`
+and `nested_restore_rejects_applied_write` accept status 500 where they expected a second evaluation or a replay, and check the item's count. The copies of the scripts
+that import an export from AWS pass `--skip-token-wait`.
 
-One table of a backup can be restored as an export, and then skipped the wait by its wall-clock time. An export that Wold wrote now always waits
-(the second case of the test above, which failed). So no wall clock decides for a token that Wold confirmed.
-
-Such a restore also had no `RestorePoint`, so a plain write's retry applied twice (`export_restore_doubles_plain_write`, by the model tester of the ledger fixes).
-The summary now has the lineage and the epoch. The export case of `ReplayClusterTest.appliesAPlainWriteOnceAcrossARestoreWithoutTheTokenWait` failed before.
-
-## Repeated restores
-
-That tester also restored an older backup and then a newer one (`second_restore_misreports_plain_write`). A plain write that the table contained got the
-failed condition from between the restores, and one that was reverted twice got a mismatch. Its evaluations used the two ledger keys that are meant for
-calls with equal ids, and a rejection had no epoch.
-
-**Fix.** The evaluations form a chain of keys (`EvaluationKeys`), and the last one that the table reflects answers. A rejection ends the chain, and also answers
-if the table reflects none. Preferring the first valid record was rejected on paper: it confirms a reverted write after a restore from a backup of the restored table.
-
-**Tests.** In `RestoredTableResendTest`, `appliesAPlainWriteOnceAfterEachRestoreThatRevertsIt` and `replaysTheEvaluationOfAPlainWriteThatTheRestoredBackupReflects` failed before.
-
-**Cost.** A plain write to a restored table takes five times as many ledger lookups, in memory.
+**Cost.** After `--skip-token-wait`, the resend of a reverted write no longer repairs the table, and some writes that the table has get 500 too.
+`DescribeTransaction` and `CancelTransaction` read the cluster map before they report a commit. So does a resend whose table is missing, which now gets 503 if that read
+fails. The map grows by about 20 bytes for each of up to 1,024 names.
 
 ## Still open
 
-- An export from AWS skips the wait once it is a day old. Waiting would delay every migration, which both releases start at once.
-- `DescribeTransaction` names no tables, so it reports a reverted commit (`RestoredTableResendTest.describesARevertedTransactionAsNotCommitted` is expected to fail).
-  So does a resend through a node that still has the deleted table, or after a second restore from a backup of the restored table. None applies twice.
-
-**After a recovery.** The model tester of this fix showed that a reverted write was confirmed in any cluster that had been recovered
-(`restore_after_recovery_confirms_reverted_write`): the epochs and table ids of a later generation (L41) saturated the record's fields.
-Each field is now divided among 16 generations (`RecordOriginTest`). It saturates after 15 recoveries, or 65,535 backups between two.
-
-**Open, with no fix tried and no test.** The same tester applied a write twice by restoring a table under another name, and a backup of that copy under the
-first name (`renamed_restore_doubles_write`). A restore under a new name neither waits nor keeps the lineage.
+- With `--skip-token-wait`, a plain write's retry applies twice if its table has no tombstone: 1,024 other tables were deleted since
+  (`TableDeletionsTest.keepsTheOriginalIdAfterAnyNumberOfDeletions`), or an earlier release deleted it. Identifying plain writes by the table's name would miss the records of earlier releases.
+- Release 0.2.0 did not mark restored tables. If it renamed one, and an upgrade, a backup and a restore under the first name in another cluster all follow
+  within the resend window, nothing waits. Waiting would delay every renamed copy of an upgraded table.

@@ -3,6 +3,7 @@ package wold.placement.map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.ConflictMode;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
@@ -28,6 +29,18 @@ class TableDeletionsTest {
         deletions.writeTo(writer);
         assertThat(TableDeletions.readFrom(new ByteReader(writer.toByteArray())))
                 .isEqualTo(deletions);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L8: an evicted tombstone had the id of the plain writes",
+            withExceptions = AssertionError.class)
+    void keepsTheOriginalIdAfterAnyNumberOfDeletions() {
+        TableDeletions deletions = TableDeletions.NONE.withDeletion(ACCOUNTS);
+        for (int index = 0; index < TableDeletions.MAX_TOMBSTONE_COUNT; index++) {
+            deletions = deletions.withDeletion(createTable(8 + index, "other" + index));
+        }
+        assertThat(createRestorePoint(deletions).originalTableId()).isEqualTo(ACCOUNTS.id());
     }
 
     @Test
