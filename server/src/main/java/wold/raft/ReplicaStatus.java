@@ -52,7 +52,7 @@ public record ReplicaStatus(
         LOST_DISKS,
         /** The shard was reset after this replica's log was written. */
         OBSOLETE_DISK,
-        /** The disk may be old, and the log has not reached the leader's. */
+        /** The log has not reached the leader's since the start, or since the disk was found to be possibly old. */
         CATCH_UP,
         SNAPSHOT,
         ELECTION,

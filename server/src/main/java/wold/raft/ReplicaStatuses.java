@@ -55,6 +55,8 @@ final class ReplicaStatuses {
         } else if (group.getLeaderId() == NO_NODE) {
             return WaitReason.ELECTION;
         }
-        return recovery == null ? WaitReason.NONE : WaitReason.CATCH_UP;
+        // Leaders pause a full follower, whose node reports the full disk instead and still serves its clients.
+        boolean isCatchingUp = recovery != null || (group.follower.isCatchingUp() && !group.loop.isDiskFull);
+        return isCatchingUp ? WaitReason.CATCH_UP : WaitReason.NONE;
     }
 }

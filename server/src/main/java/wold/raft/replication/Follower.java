@@ -34,6 +34,10 @@ public final class Follower {
     /** Whether the leader may have been restored from a memory snapshot. Its entries could then replace committed ones. */
     private boolean isLeaderUnverified;
 
+    /** The commit index of the latest append, even if that was rejected. */
+    private long catchUpIndex;
+
+    private boolean hasCaughtUp;
     private long round;
     private long retainedIndex;
     private long contactNanos;
@@ -64,6 +68,11 @@ public final class Follower {
         return matchIndex + group.shard;
     }
 
+    /** Returns whether the log has lacked committed entries ever since this replica's start. */
+    public boolean isCatchingUp() {
+        return !hasCaughtUp && group.getCommitIndex() < catchUpIndex;
+    }
+
     public boolean isReceivingSnapshot() {
         return snapshotReceiver != null;
     }
@@ -91,6 +100,7 @@ public final class Follower {
         int epoch = body.readVarint();
         round = Math.max(round, body.readVarlong());
         long commitIndex = body.readVarlong();
+        catchUpIndex = commitIndex;
         long leaderRetainedIndex = body.readVarlong();
         long backlogBytes = body.readVarlong();
         // As in handleSnapshotChunk, the check counts an append of a catch-up as a contact.
@@ -146,6 +156,7 @@ public final class Follower {
         }
         acknowledgeThrough(endIndex);
         group.applier.commitThrough(Math.min(commitIndex, matchIndex));
+        hasCaughtUp |= matchIndex >= commitIndex && log.getLastTerm() == group.getTerm();
         group.applier.limitBacklog(body.getPosition() - spanOffset);
     }
 
