@@ -2,8 +2,11 @@ package wold.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine resumes a memory snapshot of its running process. Node 1 leads at the time of the snapshot. */
@@ -67,6 +70,39 @@ class MemorySnapshotTest {
         cluster.runFor(20);
 
         assertThat(replica.isCommitted(term, index)).isEqualTo(isCommitted);
+    }
+
+    /** With {@code syncDelayMillis}, the voter detects its restore before the vote is durable. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void voteThatACrashHasPreventedElectsNoLeader(int syncDelayMillis) {
+        TestNode voter = cluster.getNode(2);
+        long term = getReplica(2).getTerm();
+        cluster.isLost = envelope -> envelope.targetId() == 1 && envelope.type() == RaftMessage.VOTE_REQUEST;
+        cluster.leaderPreference = List.of(3, 1, 2);
+        cluster.runUntil(10_000, () -> getReplica(3).getTerm() > term);
+        voter.isDiskStalled = true;
+        cluster.runUntil(1_000, () -> getReplica(2).getTerm() > term);
+        cluster.isolatedNodeIds.add(3);
+        Runnable restoreProcess = voter.saveAndCrashProcess();
+        voter.isDiskStalled = false;
+        voter.start();
+        cluster.runFor(2_000);
+        cluster.appendCommands(1);
+        cluster.runFor(1_000);
+        assertThat(getReplica(1).getCommitIndex()).isGreaterThan(getReplica(3).getLastIndex());
+
+        cluster.getNode(1).crash();
+        cluster.runFor(100);
+        cluster.isolatedNodeIds.clear();
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.TERM_QUERY;
+        voter.isDiskStalled = true;
+        restoreProcess.run();
+        cluster.runFor(syncDelayMillis);
+        voter.isDiskStalled = false;
+        cluster.runFor(2_000);
+
+        assertThat(cluster.getNode(3).getStatus(0).lastTerm()).isEqualTo(term);
     }
 
     private void assertRestoredFollowerElectsNoLeader(int snapshotAgeMillis) {

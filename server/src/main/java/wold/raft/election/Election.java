@@ -182,9 +182,11 @@ public final class Election {
         }
     }
 
+    /** A voter that was silent may have been restored from a memory snapshot, with a vote that it has since forgotten. */
     public void handleVoteReply(int voterId, Ballot reply) {
         if (reply.term() == group.getTerm()
                 && reply.nonce() == loop.nonce
+                && (reply.isPreVote() || !loop.rollbackDetector.isAwaitingEcho(voterId))
                 && group.diskFence.acceptSender(voterId, reply.diskEpoch())) {
             countBallot(voterId, reply);
         }
@@ -233,9 +235,13 @@ public final class Election {
             return;
         }
         var reply = new RaftMessage.VoteReply(createBallot(false, request.nonce()));
+        Recovery recovery = group.getRecovery();
         runAfterVoteSync(() -> {
             loop.reachFaultPoint("raft.beforeVoteReply");
-            group.sendMessage(candidateId, reply);
+            // A recovery that has started during the sync invalidates the ballot.
+            if (group.getRecovery() == null || group.getRecovery().equals(recovery)) {
+                group.sendMessage(candidateId, reply);
+            }
         });
     }
 
