@@ -52,4 +52,15 @@ replica first was rejected, since a full node must keep its data.
 **Fix.** An append states that size, and the follower accepts up to a quarter of its space above 2% of the reserve. The script passes, and the three accepting cases of
 `FullFollowerTest.catchesUpOnlyIfTheBacklogFits` failed before. It costs one byte per append.
 
-**Open.** A snapshot still leaves 12% of the reserve, even if a quorum needs it (`LowSpaceTest.installsASmallSnapshotBelowTheMinimumReserve`, expected to fail).
+## The last megabytes
+
+| case | fix | test, seen failing without it |
+| --- | --- | --- |
+| A snapshot left 12% of the reserve, even if a quorum needed it | Its chunks say so, and it then leaves 2% | `LowSpaceTest.installsASmallSnapshotBelowTheMinimumReserve` |
+| A backlog of overwrites did not fit, and the leader never tried the smaller snapshot | It does after 10 s without progress, and then every 30 s | `FullFollowerTest.sendsASnapshotIfTheBacklogDoesNotFit` |
+| Clock entries filled a log without a free byte | They stop in the last segment, except for one after any other entry | `FullDiskTest.appendsNoClockEntryInTheLastLogSegment` |
+
+On real nodes, a follower with 25 MiB free missed 50 MB of overwrites. All reads failed without another site before the fix, and succeeded after it. With no free byte at two sites, reads
+continued for the 20 minutes of a run, and the sampled node wrote no frame after 195 s. The four original scripts and `paused_follower_stops_reads` pass.
+
+**Cost.** While clock entries are stopped, ledger records do not expire, and a restart of every node sets cluster time back to the last entry, as after an outage of the metadata group.

@@ -43,4 +43,4 @@ space. The epoch of a new recovery is still written at once. The script passes, 
 
 **Cost.** A node that restarts while its log has no space forgets the deferred renewals, so it does not recognize a peer's copy from that period.
 
-**Limit.** Clock entries, one per 10 s for the metadata group and each shard with tokens, still use the log of a disk without a free byte.
+**Limit.** Renewals stop or are deferred only below 10 MiB, once the log is in its last segment. `OldCopyTest.peerRecognizesACopyThatWasMadeWhileItsLogLackedSpace` is expected to fail.

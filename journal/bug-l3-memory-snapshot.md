@@ -42,3 +42,16 @@ is promised in one round trip. `restoredFollowerDoesNotCommitAReplacedEntry` is 
 
 Seed 2,015,104 on commit 190f3ea fails with `SAME_OUTCOME`. At the instant of its restore, a machine reports a transaction from before its snapshot as
 committed, which the others had cancelled. The trace matches the open case of a crash directly after a snapshot.
+
+## A restored process sends a vote that its crash had prevented
+
+**Found by** the simulator, with seed 2,207,159 on commit 5df79bb.
+
+**Cause.** The snapshot held a vote that waited for its sync. The node crashed, forgot it, and committed further entries with the old leader. Once restored, it sent
+the vote to the candidate, which had been cut off, and whose log then replaced those commits.
+
+**Fix.** A candidate counts the vote of a node that was silent only after a new echo, and a voter discards a pending vote once a recovery has started.
+
+**Test.** `voteThatACrashHasPreventedElectsNoLeader` has one case that failed without each half. The seed passes on that commit with only this change.
+
+**Cost.** After a silence of 2 s, an election can need one more request.

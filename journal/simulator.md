@@ -278,3 +278,9 @@ shortens the retention as a slew did, and a duplicate node has its original's na
 
 Three of the new checks were wrong at first. A `DeleteTable` that the network delays equals a new one, so it gets no retransmission delay. The clock of a duplicate
 node did not count for its site. In 10 of 30,000 seeds, the old disks of two sites returned after a shard had recovered on the empty ones, which is a second loss.
+
+## Full disks
+
+A low disk reports no free byte, a random part of the reserve, or a few kilobytes, and it punches holes, so compactions run in parts. Seed 20 detects
+`DEALLOCATION_ENDS_BEFORE_UNMERGED_ROWS`. With full disks as 30% of the faults, each eight times as long, 1,500 seeds passed and punched 423 holes.
+`WITNESS_PREVENTS_FOUNDING` is detected by seed 96, and was by seed 337 before this change.

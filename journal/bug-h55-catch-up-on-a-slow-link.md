@@ -1,0 +1,21 @@
+# H55: a snapshot never completed on a slow link (partly fixed)
+
+**Found by** a model tester (replication): `check_slow_catch_up`.
+
+**Symptom.** At 16 Mbit/s, an empty node had not received 60 MB after 100 s, although the link had carried 200 MB.
+
+| cause | fix |
+| --- | --- |
+| After about 0.5 s without an acknowledgement, the sender repeated its whole window. The copies delayed the next chunks until the transfer timed out, and it started again | The sender asks which chunks have arrived, on their connection, and repeats only the missing ones |
+| The timeouts of 10 s included the time in the link's queue | They start when the receiver answers that query. Without an answer, the limit is 120 s |
+| Each suspicion of the receiver restarted the transfer | Only one of 10 s does, or a restart |
+| Clock stamps queued behind chunks and old entries. The follower took that for a silence, and dropped the window | Those messages count as contact |
+
+**Result.** The same snapshots take 30.9 s and 62 MB. At 4 Mbit/s, 24 MB take 52 s as snapshots and 50 s as entries. The entries took 96 s before the last fix.
+
+**Tests.** In `SlowLinkTest`, `sendsEachChunkOnce`, `continuesAfterAShortSuspicionOfTheReceiver` and `sendsALogBacklogOnce` failed before.
+
+**Cost.** A transfer whose messages are all lost, to a node that still answers pings, holds its window for 120 s instead of 10 s.
+
+**Open.** If one message takes over 2 s and the stamps share its connection, that is a silence, and the follower drops it. The rule guards against a restored leader (L3), so it
+stays. `completesIfEachChunkTakesThreeSeconds` is expected to fail.
