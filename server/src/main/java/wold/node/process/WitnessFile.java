@@ -37,7 +37,7 @@ final class WitnessFile {
         Directories.createDirectories(path.toAbsolutePath().resolveSibling(""));
         FileChannel.open(path, CREATE, WRITE).close();
         witness = CommitWitness.decodeRecords(groupCount, Files.readAllBytes(path));
-        format2Records = Files.exists(format2Path) ? Files.readAllBytes(format2Path) : new byte[0];
+        format2Records = Files.notExists(format2Path) ? new byte[0] : Files.readAllBytes(format2Path);
         if (format2Records.length > 0) {
             witness.importFormat2Records(format2Records);
             // The previous process may have crashed before its sync.

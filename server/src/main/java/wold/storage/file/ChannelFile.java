@@ -23,14 +23,17 @@ final class ChannelFile implements Disk.File {
             () -> ByteBuffer.allocateDirect(TRANSFER_BYTES + Disk.BLOCK_BYTES).alignedSlice(Disk.BLOCK_BYTES));
 
     private final Path path;
+    private final DirectoryIdentity directory;
     private final FileChannel channel;
     private final FileChannel directChannel;
     private final ReadRetrier retrier;
 
     /** Without {@code directOption}, uncached writes use the page cache too. */
-    ChannelFile(Path path, @Nullable OpenOption directOption, ReadRetrier retrier) throws IOException {
+    ChannelFile(Path path, DirectoryIdentity directory, @Nullable OpenOption directOption, ReadRetrier retrier)
+            throws IOException {
         this.retrier = retrier;
         this.path = path;
+        this.directory = directory;
         this.channel = FileChannel.open(path, CREATE, READ, WRITE);
         this.directChannel = directOption == null ? channel : FileChannel.open(path, READ, WRITE, directOption);
     }
@@ -105,6 +108,7 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public boolean deallocateRange(long offset, long length) {
+        directory.checkUnchanged();
         return SparseFiles.punchHole(path, offset, length);
     }
 

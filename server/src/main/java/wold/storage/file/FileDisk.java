@@ -11,8 +11,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
@@ -54,6 +56,9 @@ public final class FileDisk implements Disk {
     private final ReadRetrier retrier =
             new ReadRetrier(this::probeDevice, () -> LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1)));
 
+    /** Of {@code stateDirectory}. The lock and the recovered state apply to no other directory. */
+    private volatile DirectoryIdentity identity;
+
     interface FileOperation<T> {
         T run() throws IOException;
     }
@@ -62,6 +67,7 @@ public final class FileDisk implements Disk {
         this.dataDirectory = dataDirectory;
         this.stateDirectory = Directories.createDirectories(dataDirectory.resolve("state"), OWNER_ONLY);
 
+        this.identity = new DirectoryIdentity(stateDirectory);
         syncDirectory(dataDirectory);
         syncDirectory(dataDirectory.resolve(".."));
         this.directOption = findDirectOption(dataDirectory.resolve(PROBE_NAME));
@@ -117,9 +123,10 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> listFiles() {
+        identity.checkUnchanged();
         return performOperation("list", stateDirectory, () -> {
             try (Stream<Path> paths = Files.list(stateDirectory)) {
-                return paths.filter(Files::isRegularFile)
+                return paths.filter(FileDisk::isRegularFile)
                         .map(path -> path.getFileName().toString())
                         .sorted()
                         .toList();
@@ -127,11 +134,25 @@ public final class FileDisk implements Disk {
         });
     }
 
+    /** Unlike {@link Files#isRegularFile}, this does not take an I/O error for a missing file. */
+    private static boolean isRegularFile(Path path) {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException e) {
+            throw translateFailure("cannot read the attributes of path=" + path, e);
+        }
+    }
+
     @Override
     public File openFile(String name) {
+        identity.checkUnchanged();
         Path path = stateDirectory.resolve(name);
         return performOperation("open", path, () -> {
-            File file = new ChannelFile(path, directOption, retrier);
+            File file = new ChannelFile(path, identity, directOption, retrier);
+            // The replacement may have happened during the call.
+            identity.checkUnchanged();
             syncDirectory(stateDirectory);
             return file;
         });
@@ -139,6 +160,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void deleteFile(String name) {
+        identity.checkUnchanged();
         Path path = stateDirectory.resolve(name);
         performOperation("delete", path, () -> {
             Files.deleteIfExists(path);
@@ -148,11 +170,13 @@ public final class FileDisk implements Disk {
 
     @Override
     public void readFormat1Store(Consumer<Row> consumer) {
+        identity.checkUnchanged();
         RocksReader.readRows(stateDirectory.resolve("store"), consumer);
     }
 
     @Override
     public void deleteFormat1Store() {
+        identity.checkUnchanged();
         for (Path directory : List.of(stateDirectory.resolve("store"), stateDirectory.resolve("staging"))) {
             performOperation("delete", directory, () -> deleteTree(directory));
         }
@@ -161,7 +185,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void quarantineContents() {
-        if (listFiles().isEmpty() && !Files.exists(stateDirectory.resolve("store"))) {
+        if (listFiles().isEmpty() && Files.notExists(stateDirectory.resolve("store"))) {
             return;
         }
         performOperation("quarantine", stateDirectory, () -> {
@@ -172,6 +196,8 @@ public final class FileDisk implements Disk {
             }
             Files.move(stateDirectory, quarantineDirectory);
             Files.createDirectory(stateDirectory, OWNER_ONLY);
+            identity.close();
+            identity = new DirectoryIdentity(stateDirectory);
             return syncDirectory(dataDirectory);
         });
     }
@@ -198,12 +224,13 @@ public final class FileDisk implements Disk {
     public void close() {
         performOperation("unlock", dataDirectory, () -> {
             lockChannel.close();
+            identity.close();
             return dataDirectory;
         });
     }
 
     static Path deleteTree(Path root) throws IOException {
-        if (Files.exists(root)) {
+        if (!Files.notExists(root)) {
             try (Stream<Path> paths = Files.walk(root)) {
                 for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
                     Files.delete(path);

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.runtime.Disk;
 import wold.runtime.StorageException;
 
 class FileDiskTest {
@@ -31,6 +33,47 @@ class FileDiskTest {
             assertThat(root.resolve("damaged").toFile().list()).containsExactly("rows-1");
             assertThat(root.resolve("damaged-2").toFile().list()).containsExactly("rows-2");
             assertThat(root.resolve("damaged-3").toFile().list()).containsExactly("log-000000");
+        }
+    }
+
+    /** A volume that is mounted over the data directory has the same effect as these renames. */
+    @Test
+    void changesNoDirectoryThatHasReplacedItsOwn(@TempDir Path root) throws IOException {
+        Path dataDirectory = root.resolve("data");
+        String content = "x".repeat(2 * Disk.BLOCK_BYTES);
+        try (FileDisk disk = FileDisk.open(dataDirectory);
+                Disk.File file = disk.openFile("rows-1")) {
+            Files.move(dataDirectory, root.resolve("hidden"));
+            Path stateDirectory = Files.createDirectories(dataDirectory.resolve("state"));
+            Files.writeString(stateDirectory.resolve("rows-1"), content);
+
+            List<ThrowingCallable> operations = List.of(
+                    () -> disk.openFile("rows-1").truncate(0),
+                    () -> disk.openFile("rows-2"),
+                    () -> file.deallocateRange(0, Disk.BLOCK_BYTES),
+                    () -> disk.deleteFile("rows-1"),
+                    disk::listFiles,
+                    disk::deleteFormat1Store,
+                    disk::quarantineContents);
+            for (ThrowingCallable operation : operations) {
+                assertThatThrownBy(operation)
+                        .isInstanceOf(StorageException.class)
+                        .hasMessageContaining("was replaced");
+            }
+            assertThat(stateDirectory.toFile().list()).containsExactly("rows-1");
+            assertThat(stateDirectory.resolve("rows-1")).hasContent(content);
+        }
+    }
+
+    @Test
+    void omitsNoFileWhoseAttributesAreUnreadable(@TempDir Path root) throws IOException {
+        try (FileDisk disk = FileDisk.open(root)) {
+            // A link to itself makes stat fail with another error than ENOENT.
+            Path manifest = root.resolve("state/manifest-0");
+            Files.createSymbolicLink(manifest, manifest);
+            assertThatThrownBy(disk::listFiles)
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining("manifest-0");
         }
     }
 

@@ -69,8 +69,8 @@ public record ClusterCertificates(ClusterDirectory directory) {
         CertificateAuthority.issueNodeCertificate(
                 directory.getPath(),
                 ClusterDirectory.getClientAddress(node).host(),
-                CertificateAuthority.HOST_VALIDITY.minus(
-                        EXPIRY_OFFSET_PER_SITE.multipliedBy(sites.indexOf(node.site()))),
+                CertificateAuthority.HOST_VALIDITY.minus(EXPIRY_OFFSET_PER_SITE.multipliedBy(
+                        sites.stream().sorted().toList().indexOf(node.site()))),
                 outputDirectory,
                 nodes.stream().mapToInt(ClusterFile.Node::id).toArray());
     }

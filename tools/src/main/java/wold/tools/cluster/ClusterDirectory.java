@@ -45,7 +45,7 @@ public final class ClusterDirectory {
     }
 
     public boolean exists() {
-        return Files.exists(getClusterFilePath());
+        return !Files.notExists(getClusterFilePath());
     }
 
     public ClusterFile readClusterFile() {
@@ -114,7 +114,7 @@ public final class ClusterDirectory {
 
     /** Returns whether a {@code cluster recover} has begun to change the cluster, and none has succeeded since. */
     public boolean isRecoveryPending() {
-        return Files.exists(path.resolve(RECOVERY_PENDING_FILE));
+        return !Files.notExists(path.resolve(RECOVERY_PENDING_FILE));
     }
 
     void recordRecoveryEnd() {

@@ -121,16 +121,27 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                 : placement.nodes().stream()
                         .filter(node -> node.state() == NodeEntry.State.DEAD)
                         .map(ClusterReport.Node::name);
-        Stream<String> unhealthyNames = nodes.stream()
+        Stream<String> unhealthyNames = streamUnremovedNodes()
                 .filter(view -> !view.isReady() || !view.listWarnings().isEmpty())
                 .map(view -> view.node().name());
         return Stream.concat(unhealthyNames, deadNames).distinct().toList();
     }
 
+    /** A copy of the cluster file can still list a removed node. */
+    private Stream<NodeView> streamUnremovedNodes() {
+        Set<Integer> removedIds = placement == null
+                ? Set.of()
+                : placement.nodes().stream()
+                        .filter(node -> node.state() == NodeEntry.State.REMOVED)
+                        .map(ClusterReport.Node::id)
+                        .collect(Collectors.toSet());
+        return nodes.stream().filter(view -> !removedIds.contains(view.node().id()));
+    }
+
     /** Returns whether every node is ready and every shard serves at its preferred leader. */
     public boolean isSettled() {
         return placement != null
-                && nodes.stream().allMatch(NodeView::isReady)
+                && streamUnremovedNodes().allMatch(NodeView::isReady)
                 && countPreferredLeaders(placement)
                         == placement.preferredLeaderIds().size();
     }

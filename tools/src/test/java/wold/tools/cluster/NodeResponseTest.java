@@ -76,4 +76,15 @@ class NodeResponseTest {
                 """, ClusterReport.class);
         assertThat(new ClusterStatus(List.of(), report).formatText()).contains("Leader site: a");
     }
+
+    @Test
+    void ignoresARemovedNodeOfAnOutdatedClusterFile() {
+        ClusterReport report = OperatorApi.MAPPER.readValue("""
+                {"Nodes":[{"Id":3,"Name":"c0","State":"REMOVED"}],"LeaderSites":["a"],"PreferredLeaderIds":[],"MoveCount":0}
+                """, ClusterReport.class);
+        var node = new ClusterFile.Node(3, "c0", "c", "http://127.0.0.1:1", null, null, false);
+        var status = new ClusterStatus(List.of(new ClusterStatus.NodeView(node, null, "refused")), report);
+        assertThat(status.listDegradedNodes()).isEmpty();
+        assertThat(status.isSettled()).isTrue();
+    }
 }

@@ -149,6 +149,15 @@ class TlsCheckTest {
         assertThat(Stream.of("a0", "b0", "c0").map(this::getRemainingDays)).containsExactly(825L, 795L, 765L);
     }
 
+    @Test
+    void staggersExpiryAfterARemovalHasReorderedTheSites() {
+        var clusterDirectory = new ClusterDirectory(directory);
+        ClusterFile.Node node = clusterDirectory.readClusterFile().nodes().get(1);
+        new ClusterCertificates(clusterDirectory)
+                .issueNodeCertificate(node, List.of("b", "c", "a"), directory.resolve("b0"));
+        assertThat(getRemainingDays("b0")).isEqualTo(795);
+    }
+
     private long getRemainingDays(String nodeName) {
         NodeConfig config = NodeConfig.readFile(directory.resolve(nodeName).resolve("node.toml"));
         long expiryMillis = new TlsReloader(config.tls(), config.identity().self())
