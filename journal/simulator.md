@@ -284,3 +284,4 @@ node did not count for its site. In 10 of 30,000 seeds, the old disks of two sit
 A low disk reports no free byte, a random part of the reserve, or a few kilobytes, and it punches holes, so compactions run in parts. Seed 20 detects
 `DEALLOCATION_ENDS_BEFORE_UNMERGED_ROWS`. With full disks as 30% of the faults, each eight times as long, 1,500 seeds passed and punched 423 holes.
 `WITNESS_PREVENTS_FOUNDING` is detected by seed 96, and was by seed 337 before this change.
+`MARKER_CHECK`, which now leaves the synced sequence intact, is first detected by seed 3,330; seeds 1 to 2,500 miss it.
