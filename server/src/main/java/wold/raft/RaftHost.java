@@ -145,6 +145,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.isWarmingUp = isWarmingUp;
     }
 
+    /** Slows the transfers of busy leaders to this loop, until it has led for long enough to compile that code. */
+    public void recordSkippedWarmUp() {
+        loop.uncompiledUntilNanos = Long.MAX_VALUE;
+    }
+
     /** Returns whether the loop has recently been late or had a backlog of committed entries. */
     public boolean isLagging() {
         return loop.isLagging();

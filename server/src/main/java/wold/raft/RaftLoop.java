@@ -24,6 +24,9 @@ import wold.runtime.PeerStatus;
 
 /** The services, work queues and counters that the groups of one loop share. */
 public final class RaftLoop {
+    /** One core compiles the leader's code within this many heartbeat intervals of leading. */
+    private static final int COMPILATION_HEARTBEATS = 60;
+
     private static final int INITIAL_ENTRY_BYTES = 1024;
     /** Admission control keeps the iterations of a merely overloaded loop far shorter. */
     private static final long STARVED_LAG_NANOS = 45_000_000;
@@ -72,6 +75,7 @@ public final class RaftLoop {
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
     public ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
     long laggingUntilNanos;
+    long uncompiledUntilNanos = Long.MIN_VALUE;
     private long highLagStartNanos = Long.MAX_VALUE;
     private boolean isStarved;
     public int groupCount;
@@ -132,6 +136,15 @@ public final class RaftLoop {
         }
         peer.recordUse();
         return peer;
+    }
+
+    public boolean isUncompiled() {
+        return nowNanos < uncompiledUntilNanos;
+    }
+
+    public void recordLeadership() {
+        uncompiledUntilNanos =
+                Math.min(uncompiledUntilNanos, nowNanos + COMPILATION_HEARTBEATS * settings.heartbeatNanos());
     }
 
     public boolean isLagging() {

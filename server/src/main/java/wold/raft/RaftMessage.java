@@ -49,6 +49,8 @@ public sealed interface RaftMessage {
     int LOW_RESERVE_FLAG = 32;
     /** Flag of an acknowledgement: the sender's write-ahead log is in its last segment, and cannot grow. */
     int LOW_LOG_SPACE_FLAG = 64;
+    /** Flag of an acknowledgement: the sender compiles the leader's code only by leading, so optional transfers must be slow. */
+    int UNCOMPILED_FLAG = 128;
 
     int DISK_FLAGS = DISK_FULL_FLAG | LOW_RESERVE_FLAG | LOW_LOG_SPACE_FLAG;
 

@@ -202,6 +202,25 @@ class ElectionTest {
     }
 
     @Test
+    void transfersSlowlyToANodeWithoutWarmUpUntilItHasLed() {
+        cluster.getNode(2).host.recordSkippedWarmUp();
+        runUnderLoad(1_000, () -> {});
+        cluster.leaderPreference = List.of(2, 1, 3);
+        runUnderLoad(4_000, () -> {});
+        assertThat(cluster.isEveryShardServedBy(2)).isFalse();
+        runUnderLoad(6_000, () -> {});
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+
+        runUnderLoad(60_000, () -> {});
+        cluster.leaderPreference = List.of(1, 2, 3);
+        runUnderLoad(4_000, () -> {});
+        assertThat(cluster.isEveryShardServedBy(1)).isTrue();
+        cluster.leaderPreference = List.of(2, 1, 3);
+        runUnderLoad(2_000, () -> {});
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+    }
+
+    @Test
     void transfersSlowlyToALaggingNodeThatStartedLongAgo() {
         Runnable reportLag = () -> cluster.getNode(2).host.recordMeanLoopLag(MILLISECONDS.toNanos(20));
         runUnderLoad(30_000, reportLag);

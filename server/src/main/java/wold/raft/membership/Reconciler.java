@@ -177,9 +177,7 @@ public final class Reconciler {
         }
         boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || loop.isDiskFull || !isRequired);
         if (best != null
-                && (!isPaced
-                        || best.peer.transferPacer.tryAcquireTransfer(
-                                loop.placement.isShed(group.shard), best.isLagging()))) {
+                && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(loop.placement.isShed(group.shard), best))) {
             leader.transfer.start(best);
         }
         return best != null;

@@ -221,6 +221,7 @@ public final class Follower {
                         | (isBusy ? RaftMessage.BUSY_FLAG : 0)
                         | getDiskFlags()
                         | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
+                        | (loop.isUncompiled() ? RaftMessage.UNCOMPILED_FLAG : 0)
                         | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0))
                 .writeVarint(group.diskFence.getOwnEpoch());
         loop.outbox.endMessage();

@@ -146,6 +146,7 @@ public final class Progress {
     public boolean canLead() {
         int ignoredFlags = RaftMessage.LAGGING_FLAG
                 | RaftMessage.WARMING_UP_FLAG
+                | RaftMessage.UNCOMPILED_FLAG
                 | (loop.hasBlockedDiskOperation ? RaftMessage.DISK_FLAGS : 0);
         return isVoter() && (flags & ~ignoredFlags) == 0 && isCaughtUp();
     }
@@ -167,7 +168,11 @@ public final class Progress {
         return (flags & RaftMessage.DISK_FULL_FLAG) != 0;
     }
 
-    public boolean isLagging() {
+    boolean isUncompiled() {
+        return (flags & RaftMessage.UNCOMPILED_FLAG) != 0;
+    }
+
+    boolean isLagging() {
         return (flags & RaftMessage.LAGGING_FLAG) != 0;
     }
 

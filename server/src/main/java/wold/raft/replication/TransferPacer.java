@@ -9,7 +9,10 @@ import wold.raft.RaftLoop;
 public final class TransferPacer {
     /** All of a loop's groups move within this many heartbeat intervals. Until then wide transactions hold their marks longer. */
     private static final double HEARTBEATS_PER_HANDOVER = 0.5;
-    /** The same while either node lags, because the resends to stalled shards add to its load. */
+    /**
+     * The same while either node lags, because the resends to stalled shards add to its load, and for a target with
+     * uncompiled code, which would report its lag only after it has received most leaders.
+     */
     private static final double HEARTBEATS_PER_LAGGING_HANDOVER = 8;
 
     private final RaftLoop loop;
@@ -20,12 +23,12 @@ public final class TransferPacer {
     }
 
     /** Returns whether a transfer may start now, and if so counts it. */
-    public boolean tryAcquireTransfer(boolean isShed, boolean isPeerLagging) {
+    public boolean tryAcquireTransfer(boolean isShed, Progress target) {
         if (loop.nowNanos < nextTransferNanos) {
             return false;
         }
-        boolean isUrgent = isShed || loop.isShuttingDown;
-        double heartbeatCount = isPeerLagging || (loop.isLagging() && !isUrgent)
+        boolean isUrgent = (isShed && loop.isLagging()) || loop.isShuttingDown;
+        double heartbeatCount = target.isLagging() || ((loop.isLagging() || target.isUncompiled()) && !isUrgent)
                 ? HEARTBEATS_PER_LAGGING_HANDOVER
                 : HEARTBEATS_PER_HANDOVER;
         long handoverNanos = (long) (heartbeatCount * loop.settings.heartbeatNanos());
