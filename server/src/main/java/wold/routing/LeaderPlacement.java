@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * The site that should lead each shard. A shard has a home site among the first two sites, and leads from the other of
- * the two while it is shed. Callers must not modify {@code shedShards}.
+ * the two while it is shed, or from the third if that one is down. Callers must not modify {@code shedShards}.
  *
  * @param sites the three sites, in order of preference
  * @param siteCount 1 if the first site is the home of all shards; 2 if the second is the home of half of them
@@ -41,9 +41,9 @@ public record LeaderPlacement(List<String> sites, int siteCount, BitSet shedShar
     }
 
     List<String> getSiteOrder(int shard) {
-        return shedShards.get(shard) == (getHomeIndex(shard) == 1)
-                ? sites
-                : List.of(sites.get(1), sites.get(0), sites.get(2));
+        return shedShards.get(shard)
+                ? List.of(getAlternateSite(shard), sites.getLast(), getHomeSite(shard))
+                : List.of(getHomeSite(shard), getAlternateSite(shard), sites.getLast());
     }
 
     private int getHomeIndex(int shard) {

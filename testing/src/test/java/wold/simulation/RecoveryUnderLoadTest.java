@@ -67,6 +67,18 @@ class RecoveryUnderLoadTest {
     }
 
     @Test
+    void holdsGoodputWithALostSiteAndANodeThatIsTooSlowToLead() {
+        var load = new OpenLoad(2, 2, /* failsOver= */ true);
+        load.cluster.listSite(SITE_B).getFirst().stepCostNanos *= 15;
+        load.cluster.listSite(SITE_A).forEach(Scenario::killMachine);
+        load.runPhase(NARROW_TRANSACTION_RATE, 15 * SECOND);
+        Phase phase = load.runPhase(NARROW_TRANSACTION_RATE, 5 * SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(phase.getOnTimeShare()).isGreaterThanOrEqualTo(0.99);
+    }
+
+    @Test
     void holdsGoodputWithAStarvedLeader() {
         var load = new OpenLoad(2, 2, /* failsOver= */ true);
         // Without shorter stalls before it, a stall of over 300 ms causes a failover instead.

@@ -190,9 +190,14 @@ public final class LeaderShedder {
         return Objects.requireNonNull(topology.getNode(nodeId)).weight() < NodeEntry.DEFAULT_WEIGHT;
     }
 
+    /** Returns the health of the node that would lead {@code shard} if it were shed. */
     private @Nullable Health getAlternateHealth(Topology topology, int shard) {
-        return getHealth.apply(
-                topology.getFirstReplica(shard, topology.getLeaderPlacement().getAlternateSite(shard)));
+        LeaderPlacement leaders = topology.getLeaderPlacement();
+        Health health = getHealth.apply(topology.getFirstReplica(shard, leaders.getAlternateSite(shard)));
+        return health != null
+                ? health
+                : getHealth.apply(
+                        topology.getFirstReplica(shard, leaders.sites().getLast()));
     }
 
     private static boolean canAcceptLeader(@Nullable Health target, Health source, boolean isSourceStarved) {
