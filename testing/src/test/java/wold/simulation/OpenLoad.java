@@ -6,11 +6,17 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import wold.expression.ExpressionCompiler;
+import wold.expression.WriteAction;
 import wold.history.Condition;
 import wold.history.Mutation;
 import wold.item.Digest;
+import wold.item.Items;
 import wold.item.KeyLayout;
+import wold.item.KeySchema;
 import wold.item.TableDefinition;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
@@ -61,10 +67,11 @@ final class OpenLoad {
 
     private final BitSet slowShards = new BitSet();
     private final int[] inFlightCountByLoop;
-    private final List<Operation> checks;
+    private final TableDefinition table;
     private final int itemCount;
 
     private final boolean failsOver;
+    private IntFunction<Operation> createOperation;
 
     OpenLoad(int nodesPerSite, int itemCount) {
         this(nodesPerSite, itemCount, false);
@@ -84,7 +91,7 @@ final class OpenLoad {
                 settings.raft(),
                 settings.transaction(),
                 settings.placement()));
-        TableDefinition table = simulation.startCluster();
+        table = simulation.startCluster();
         scheduler.runFor(5 * SECOND);
         cluster.machines.forEach(machine -> machine.stepCostNanos = STEP_COST_NANOS);
         slowMachine = simulation.inspector.findLeader(0);
@@ -94,11 +101,26 @@ final class OpenLoad {
         inFlightCountByLoop = new int[cluster.machines.size()];
         ItemModel model = simulation.client.model;
         // A check takes the same mark as a write, and its item does not grow.
-        checks = IntStream.range(0, KEY_COUNT)
+        List<Operation> checks = IntStream.range(0, KEY_COUNT)
                 .mapToObj(
                         index -> Mutation.createCheck(model.addKey(table, "item-" + index, 0), new Condition.Absent()))
                 .map(check -> model.createOperation(0, check, false))
                 .toList();
+        createOperation = checks::get;
+    }
+
+    /** Makes later transactions put items of {@code itemBytes} instead of checking them. */
+    void usePuts(int itemBytes) {
+        var schema = new KeySchema(table);
+        var compiler = new ExpressionCompiler();
+        String padding = "x".repeat(itemBytes);
+        createOperation = index -> {
+            String partition = "item-" + index;
+            byte[] item = Items.encode(Map.of("pk", partition, "sk", "0", "padding", padding));
+            return new Operation(
+                    schema.encodeKey(Items.encode(Map.of("pk", partition, "sk", "0"))),
+                    compiler.compileWrite(schema, WriteAction.createPut(item)));
+        };
     }
 
     Phase runPhase(double ratePerSecond, long durationNanos) {
@@ -110,7 +132,7 @@ final class OpenLoad {
                     .ints(0, KEY_COUNT)
                     .distinct()
                     .limit(itemCount)
-                    .mapToObj(checks::get)
+                    .mapToObj(createOperation)
                     .toList();
             phase.arrivalCount++;
             sendNewToken(new Transaction(

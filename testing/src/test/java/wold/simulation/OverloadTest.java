@@ -30,6 +30,23 @@ class OverloadTest {
     }
 
     @Test
+    void holdsTheRateThatASlowDiskSustainsUnderOverloadWithLargeItems() {
+        int sustainedRate = 600;
+        var load = new OpenLoad(1, 2);
+        load.usePuts(2048);
+        load.cluster.machines.forEach(machine -> machine.maxDiskLatencyNanos = 30 * MILLISECOND);
+        // Goodput exceeds the disk's rate until the write buffers are full.
+        load.runPhase(3 * sustainedRate, 5 * SECOND);
+        Phase overload = load.runPhase(3 * sustainedRate, 4 * SECOND);
+        load.runPhase(sustainedRate, 2 * SECOND);
+        Phase recovered = load.runPhase(sustainedRate, SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(overload.getGoodputPerSecond()).isBetween(1.0 * sustainedRate, 1.5 * sustainedRate);
+        assertThat(recovered.getOnTimeShare()).isGreaterThanOrEqualTo(0.999);
+    }
+
+    @Test
     void keepsLeadersOfSlowerNodeUnderGeneralOverload() {
         var load = new OpenLoad(2, 25);
         load.slowMachine.stepCostNanos += OpenLoad.STEP_COST_NANOS / 3;
