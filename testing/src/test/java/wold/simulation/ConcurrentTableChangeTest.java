@@ -48,6 +48,19 @@ class ConcurrentTableChangeTest {
                 .isEqualTo("ACTIVE");
     }
 
+    @Test
+    void describesNoDeletedTableAsProtected() {
+        api.fixedLoop = scenario.cluster.listLoops().getFirst();
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("orders"));
+        api.sendSuccessfulRequest("UpdateTable", PROTECTION.formatted(true));
+        var _ = api.startRequest("UpdateTable", PROTECTION.formatted(false), 0);
+        scenario.scheduler.runFor(Scheduler.MILLISECOND);
+        assertThat(api.sendSuccessfulRequest("DeleteTable", TABLE)
+                        .requiredAt("/TableDescription/DeletionProtectionEnabled")
+                        .asBoolean())
+                .isFalse();
+    }
+
     /** The next requests wait for this one's read, and then for its write. */
     private void startMapWrite() {
         api.fixedLoop = scenario.cluster.listLoops().getFirst();

@@ -75,10 +75,44 @@ class DelayedTableRequestTest {
         api.firstAttemptNonce = 1;
         assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("had no effect");
         sendSuccessfulRequest("Scan", TABLE);
+    }
 
-        // A forked process starts a new call with the same invocation id.
-        signRequests(102, "delete");
+    @Test
+    void keepsNewerTableAfterAFirstAttemptThatIsDatedAfterItsRetry() {
+        assertThat(repeatDeletionWithLaterDate(false)).contains("had no effect");
+        sendSuccessfulRequest("Scan", TABLE);
+    }
+
+    @Test
+    void executesTheCallOfAForkedProcessWithTheSameInvocationId() {
+        assertThat(repeatDeletionWithLaterDate(true)).contains("DELETING");
+    }
+
+    private String repeatDeletionWithLaterDate(boolean wasFirstAttempt) {
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        api.firstAttemptNonce = wasFirstAttempt ? 1 : 0;
+        signRequests(101, "delete");
         sendSuccessfulRequest("DeleteTable", TABLE);
+        signRequests(2, "create");
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        api.firstAttemptNonce = 1;
+        signRequests(102, "delete");
+        return api.sendRequest("DeleteTable", TABLE).toString();
+    }
+
+    @Test
+    void keepsNewerTableAfterNetworkDelayIfTheNodesClockLags() {
+        scenario.cluster.machines.forEach(machine -> machine.wallOffsetMillis = -120_000);
+        assertNewerTableRemains(20, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L17: after 25 s, a lagging node takes the creation's date for a wrong one",
+            withExceptions = AssertionError.class)
+    void keepsNewerTableAfterLongNetworkDelayIfTheNodesClockLags() {
+        scenario.cluster.machines.forEach(machine -> machine.wallOffsetMillis = -120_000);
+        assertNewerTableRemains(40, 0);
     }
 
     @Test

@@ -13,7 +13,7 @@ record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
     /** The resolution of a date, plus the time in which an undelayed request arrives. */
     private static final long EQUAL_DATE_WINDOW_MILLIS = 1_500;
 
-    /** An activation's date counts as at most this far ahead of the node's clock, which limits the refusals that a wrong date causes. */
+    /** From this age on, an activation's date counts as at most this far ahead of the node's clock, which limits the refusals that a wrong date causes. */
     private static final long MAX_OFFSET_SECONDS = 25;
 
     /** Returns whether the request may have been sent before the table got its name. */
@@ -24,8 +24,9 @@ record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
 
     private boolean isDatedBeforeActivation(TableHistory history, long minDifferenceSeconds) {
         long ageMillis = arrivalMillis - history.activationMillis();
-        long activationSeconds =
-                Math.min(history.activationSignedSeconds(), (wallMillis - ageMillis) / 1000 + MAX_OFFSET_SECONDS);
+        long activationSeconds = ageMillis < MAX_OFFSET_SECONDS * 1000
+                ? history.activationSignedSeconds()
+                : Math.min(history.activationSignedSeconds(), (wallMillis - ageMillis) / 1000 + MAX_OFFSET_SECONDS);
         return ageMillis < TableHistory.MAX_REQUEST_DELAY_MILLIS
                 && signedSeconds >= 0
                 && activationSeconds - signedSeconds >= minDifferenceSeconds;

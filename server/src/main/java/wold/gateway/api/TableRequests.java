@@ -111,7 +111,11 @@ final class TableRequests {
                 name,
                 table -> call.getCatalog().deleteTable(table, status -> {
                     if (status == MapStatus.OK) {
-                        respondWithTable(call, "TableDescription", table.withState(table.id(), true), null);
+                        // A concurrent update may have cleared the protection after this call's read.
+                        TableDefinition deleted = table.withSettings(
+                                        false, table.timeToLiveAttribute(), table.conflictMode())
+                                .withState(table.id(), true);
+                        respondWithTable(call, "TableDescription", deleted, null);
                     } else {
                         respondWithFailure(call, status, name);
                     }

@@ -118,7 +118,9 @@ public final class ClusterMapCodec {
                 formatVersion < 3
                         ? ExecutedCalls.NONE
                         : new ExecutedCalls(readList(
-                                reader, source -> new ExecutedCalls.Entry(source.readLong(), source.readVarlong()))),
+                                reader,
+                                source -> new ExecutedCalls.Entry(
+                                        source.readLong(), source.readVarlong(), source.readBoolean()))),
                 formatVersion < 3 ? TableDeletions.NONE : TableDeletions.readFrom(reader));
     }
 
@@ -131,7 +133,9 @@ public final class ClusterMapCodec {
         writeList(
                 writer,
                 map.executedCalls().entries(),
-                (target, entry) -> target.writeLong(entry.callId()).writeVarint(entry.signedSeconds()));
+                (target, entry) -> target.writeLong(entry.callId())
+                        .writeVarint(entry.signedSeconds())
+                        .writeBoolean(entry.isFirstAttempt()));
         map.tableDeletions().writeTo(writer);
         return writer;
     }

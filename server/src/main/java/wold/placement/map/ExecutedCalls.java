@@ -11,14 +11,16 @@ public record ExecutedCalls(List<Entry> entries) {
     /** Limits the encoding to 7 KB. */
     private static final int MAX_ENTRY_COUNT = 512;
 
-    /** {@code signedSeconds} is the date of the attempt that was executed first. */
-    record Entry(long callId, long signedSeconds) {}
+    /** Describes the attempt that was executed. */
+    record Entry(long callId, long signedSeconds, boolean isFirstAttempt) {}
 
-    /** A first attempt with a later date is a new call of a client that repeats its invocation ids. */
+    /** A second first attempt, with a later date, is a new call of a client that repeats its invocation ids. */
     boolean containsCall(Requester requester) {
         return entries.stream()
                 .anyMatch(entry -> entry.callId() == requester.callId()
-                        && !(requester.isFirstAttempt() && requester.signedSeconds() > entry.signedSeconds()));
+                        && !(entry.isFirstAttempt()
+                                && requester.isFirstAttempt()
+                                && requester.signedSeconds() > entry.signedSeconds()));
     }
 
     /** Also removes the calls whose signatures have expired. */
@@ -28,7 +30,7 @@ public record ExecutedCalls(List<Entry> entries) {
         }
         long minSignedSeconds = requester.signedSeconds() - TableHistory.MAX_REQUEST_DELAY_MILLIS / 1000;
         return new ExecutedCalls(Stream.concat(
-                        Stream.of(new Entry(requester.callId(), requester.signedSeconds())),
+                        Stream.of(new Entry(requester.callId(), requester.signedSeconds(), requester.isFirstAttempt())),
                         entries.stream().filter(entry -> entry.signedSeconds() >= minSignedSeconds))
                 .limit(MAX_ENTRY_COUNT)
                 .toList());
