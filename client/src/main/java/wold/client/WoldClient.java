@@ -126,8 +126,14 @@ public final class WoldClient implements AutoCloseable {
     public GetItemResponse getItem(GetItemRequest request) {
         try {
             return new RetryLoop(endpoints, settings.policy())
-                    .sendRequest((client, timeout) -> client.getItem(
-                            request.toBuilder().overrideConfiguration(timeout).build()));
+                    .sendRequest((client, timeout) -> client.getItem(request.toBuilder()
+                            .overrideConfiguration(request.overrideConfiguration()
+                                    .map(overrides -> overrides.toBuilder()
+                                            .apiCallTimeout(
+                                                    timeout.apiCallTimeout().orElseThrow())
+                                            .build())
+                                    .orElse(timeout))
+                            .build()));
         } catch (RetryLoop.DeadlineException e) {
             throw e.error;
         }

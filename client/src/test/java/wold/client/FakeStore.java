@@ -55,6 +55,7 @@ final class FakeStore {
     final List<String> contactedHosts = new ArrayList<>();
     final Map<String, Map<String, AttributeValue>> idempotencyItems = new HashMap<>();
     int balance = 10;
+    GetItemRequest lastRead;
 
     private final Map<String, Entry> ledger = new HashMap<>();
 
@@ -106,6 +107,7 @@ final class FakeStore {
 
             @Override
             public GetItemResponse getItem(GetItemRequest request) {
+                lastRead = request;
                 return GetItemResponse.builder()
                         .item(idempotencyItems.get(
                                 request.key().get(WoldClient.KEY_ATTRIBUTE).s()))

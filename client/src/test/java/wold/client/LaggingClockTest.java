@@ -41,7 +41,7 @@ class LaggingClockTest {
     @Test
     void keepsACommitForTenMinutesOfTheNodesClock() {
         assertThat(writeTransaction(EXPIRED_SIGNATURE, SUCCESS)).isEqualTo(new Outcome.Committed());
-        assertLastItemOutlastsTenMinutes();
+        assertLastItemOutlasts(600);
         assertThat(requestBodies.stream().map(body -> findValue(body, "ClientRequestToken\":\"([^\"]+)")))
                 .as("a changed item needs a new token")
                 .doesNotHaveDuplicates();
@@ -51,12 +51,19 @@ class LaggingClockTest {
     void keepsADeclineForTenMinutesOfTheNodesClock() {
         assertThat(writeTransaction(FAILED_CONDITION, EXPIRED_SIGNATURE, SUCCESS))
                 .isInstanceOf(Outcome.Declined.class);
-        assertLastItemOutlastsTenMinutes();
+        assertLastItemOutlasts(600);
     }
 
-    private void assertLastItemOutlastsTenMinutes() {
+    /** A repeated call can be delayed for as long as its signature is valid, at a node that is ahead by as much. */
+    @Test
+    void keepsACommitUntilNoRepeatedCallCanArrive() {
+        writeTransaction(EXPIRED_SIGNATURE, SUCCESS);
+        assertLastItemOutlasts(20 * 60);
+    }
+
+    private void assertLastItemOutlasts(long seconds) {
         assertThat(Long.parseLong(findValue(requestBodies.getLast(), "expires_at\":\\{\"N\":\"(\\d+)")))
-                .isGreaterThanOrEqualTo(nodeTime.getEpochSecond() + 600);
+                .isGreaterThanOrEqualTo(nodeTime.getEpochSecond() + seconds);
     }
 
     private static String findValue(String body, String regex) {

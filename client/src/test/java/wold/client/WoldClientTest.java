@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
 import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
 import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
+import software.amazon.awssdk.services.dynamodb.model.GetItemRequest;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import wold.client.FakeStore.Fault;
 
@@ -108,6 +109,18 @@ class WoldClientTest {
                         .get(WoldClient.EXPIRY_ATTRIBUTE)
                         .n()))
                 .isGreaterThanOrEqualTo(minExpirySeconds);
+    }
+
+    @Test
+    void keepsTheOverridesOfARead() {
+        startClient()
+                .getItem(GetItemRequest.builder()
+                        .key(Map.of(WoldClient.KEY_ATTRIBUTE, AttributeValue.fromS("order-1")))
+                        .overrideConfiguration(overrides -> overrides.putHeader("trace", "1"))
+                        .build());
+        var overrides = store.lastRead.overrideConfiguration().orElseThrow();
+        assertThat(overrides.headers()).containsKey("trace");
+        assertThat(overrides.apiCallTimeout()).isPresent();
     }
 
     @Test
