@@ -46,3 +46,9 @@ Each administrative call with an id writes the map, even if it changes nothing, 
 **What no node can decide.** Host A creates a table at 2 s. In one execution, host B, whose clock is 7 s ahead, sends a deletion at 0 s and never retries, and a proxy holds it
 until 7 s. In the other, B's clock is right, and it deletes the new table at 7 s. The node gets the same bytes at the same time, and must refuse the first and apply the second.
 `keepsNewerTableAfterTheOnlyRequestOfAClientWhoseClockIsAhead` is expected to fail.
+
+**Two gaps,** found by the model tester of this fix. A first attempt with a later date passed for a forked client's new call even if the executed attempt was its retry
+(`clock_step_repeats_executed_call`); the map now records which it was. A node that lagged by 40 s took every creation's date for a wrong one
+(`lagging_node_deletes_newer_table`); the date is now trusted for 25 s. Each has a case in `DelayedTableRequestTest` that failed before, and both scripts pass.
+After those 25 s, the node cannot tell its own lag from a creator's lead, and `keepsNewerTableAfterLongNetworkDelayIfTheNodesClockLags` is expected to fail.
+Trusting the date for longer is the failed attempt above. Comparing the other sites' wall clocks was not tried.

@@ -12,4 +12,4 @@ five by which an accepted signature can lag. A changed item gets a new token. De
 
 **Test.** Both cases of `LaggingClockTest` fail without the fix. The script passes.
 
-**Cost.** The shortest retention is 15 to 16 minutes instead of ten. After an answer from a node whose clock is ahead, that client's items stay longer by as much.
+**Cost.** The shortest retention grows by five to six minutes. After an answer from a node whose clock is ahead, that client's items stay longer by as much.

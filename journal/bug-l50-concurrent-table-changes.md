@@ -12,3 +12,6 @@
 **Tests.** The three cases of `ConcurrentTableChangeTest` fail without the fix. The script passes.
 
 **Cost.** None.
+
+The model tester of this fix saw a successful `DeleteTable` describe its table as protected (`deletion_reports_protected_table`).
+`describesNoDeletedTableAsProtected` failed before that was corrected, and the script passes.
