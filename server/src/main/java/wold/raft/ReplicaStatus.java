@@ -56,6 +56,8 @@ public record ReplicaStatus(
         CATCH_UP,
         SNAPSHOT,
         ELECTION,
+        /** A serving leader has committed nothing for seconds, because too few followers have caught up. */
+        QUORUM,
         /** The leader's first entry has not committed. */
         FIRST_COMMIT
     }

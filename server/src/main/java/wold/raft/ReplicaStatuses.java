@@ -43,7 +43,9 @@ final class ReplicaStatuses {
         if (!group.isReady()) {
             return group.isObsolete() ? WaitReason.OBSOLETE_DISK : WaitReason.LOADING_STATE;
         } else if (leader != null) {
-            return leader.isServing() ? WaitReason.NONE : WaitReason.FIRST_COMMIT;
+            return !leader.isServing()
+                    ? WaitReason.FIRST_COMMIT
+                    : leader.isStalled() ? WaitReason.QUORUM : WaitReason.NONE;
         } else if (recovery != null && recovery.isAwaitingFounding()) {
             return WaitReason.FOUNDING;
         } else if (recovery != null && recovery.isQuorumLost()) {

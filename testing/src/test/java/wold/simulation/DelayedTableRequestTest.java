@@ -141,6 +141,19 @@ class DelayedTableRequestTest {
     }
 
     @Test
+    void writesNoMapForTheCreationOfAnExistingTable() {
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        var catalog = scenario.cluster.listLoops().getFirst().getNodeLoop().getCatalog();
+        scenario.scheduler.runFor(SECOND);
+        long mapVersion = catalog.getVersion();
+        signRequests(1, "create");
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("CreateTable", DEFINITION)))
+                .isEqualTo("ResourceInUseException");
+        scenario.scheduler.runFor(SECOND);
+        assertThat(catalog.getVersion()).isEqualTo(mapVersion);
+    }
+
+    @Test
     void keepsAKeyRevokedAfterACopyOfItsCreation() {
         String key = "{'AccessKeyId':'WOLDFFFFFFFFFFFFFFFF'}";
         signRequests(0, "create");

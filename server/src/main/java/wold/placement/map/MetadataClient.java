@@ -182,6 +182,10 @@ public final class MetadataClient {
         if (map.executedCalls().containsCall(requester)) {
             return outcome.map().equals(map) ? outcome : new MapChange.Outcome(map, MapStatus.REPEATED);
         }
+        // Many clients create their tables at each start, and a delayed creation destroys nothing.
+        if (outcome.status() == MapStatus.ALREADY_EXISTS) {
+            return outcome;
+        }
         return new MapChange.Outcome(
                 outcome.map().withExecutedCalls(map.executedCalls().withCall(requester)), outcome.status());
     }

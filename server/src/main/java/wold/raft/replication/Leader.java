@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wold.raft.RaftGroup;
@@ -20,6 +21,8 @@ import wold.runtime.Invariants;
  * on and the acknowledgement returns that number, so a sync does not visit the leaders whose entries it contains.
  */
 public final class Leader {
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** The index of the empty entry that starts the term. */
     final long firstIndex;
 
@@ -50,6 +53,10 @@ public final class Leader {
     private long lazyDeadlineNanos;
     private long idleCheckIndex;
     private long idleFromNanos;
+    /** The commit index that has stood without a caught-up quorum since {@code stallStartNanos}, or -1. */
+    private long stallIndex = -1;
+
+    private long stallStartNanos;
     /** The placement under which the members and the leader were last found as desired, or -1. */
     private long settledPlacementVersion = -1;
     /** The weight that the other members must add to the leader's for a quorum. */
@@ -154,6 +161,13 @@ public final class Leader {
             caughtUpWeight += member.isCaughtUp() ? member.weight : 0;
         }
         return caughtUpWeight < requiredWeight;
+    }
+
+    /** Returns whether nothing has committed for {@link #STALL_NANOS}, because no quorum has caught up. */
+    public boolean isStalled() {
+        return stallIndex == group.getCommitIndex()
+                && loop.nowNanos - stallStartNanos >= STALL_NANOS
+                && lacksCaughtUpQuorum();
     }
 
     /** Returns whether nothing was appended recently, so that a transfer delays no request and moves little load. */
@@ -400,6 +414,12 @@ public final class Leader {
         }
         retainedIndex = newRetainedIndex;
         canCommit = countedWeight >= requiredWeight;
+        if (!lacksCaughtUpQuorum()) {
+            stallIndex = -1;
+        } else if (stallIndex != group.getCommitIndex()) {
+            stallIndex = group.getCommitIndex();
+            stallStartNanos = loop.nowNanos;
+        }
         // Recovering voters need this leader to catch up with, so they prevent a step-down.
         if (reachableWeight < requiredWeight) {
             group.stepDown();

@@ -252,6 +252,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             case CATCH_UP -> "catches up with the leader";
             case SNAPSHOT -> "receives a snapshot";
             case ELECTION -> "waits for an election";
+            case QUORUM -> "leads, but waits for a majority to catch up";
             case FIRST_COMMIT -> "waits for a majority to accept it as leader";
         };
     }
@@ -266,10 +267,11 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     private List<Integer> listLeaderlessShards(ClusterReport cluster) {
         Set<Integer> ledShards = new HashSet<>();
         listReports().forEach(report -> ledShards.addAll(report.ledShards()));
-        // A leader whose followers have lost their disks keeps its role, but commits nothing.
+        // A leader whose followers have lost their disks, or are far behind, keeps its role, but commits nothing.
         listReports().stream()
                 .flatMap(report -> report.waitingReplicas().stream())
-                .filter(replica -> replica.reason() == ReplicaStatus.WaitReason.LOST_DISKS)
+                .filter(replica -> replica.reason() == ReplicaStatus.WaitReason.LOST_DISKS
+                        || replica.reason() == ReplicaStatus.WaitReason.QUORUM)
                 .forEach(replica -> ledShards.remove(replica.shard()));
         return IntStream.range(0, cluster.preferredLeaderIds().size())
                 .boxed()
