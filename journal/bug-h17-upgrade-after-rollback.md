@@ -22,11 +22,14 @@ This release discards a witnessed position once the earlier release has elected 
 **Causes.** Only the converting process knew that the log had an earlier format. And a second rollback to the same copy elects the same terms again.
 
 **Fix.** The data directory records its conversion before its format changes, and the witness handles each conversion once per shard.
-A replica also proves a rollback if it has become current under a new disk identity, which the earlier release's marker or witness shows. That needed every voter
+A replica also proves a rollback if it has become current under a new disk identity, which the earlier release's marker shows. That needed every voter
 on that release. Both scripts pass, as do the two above and those of L46.
 
-**Open.** 0.1.0 has no witness. After a second rollback to it and a reboot, a log without a new highest term equals an old copy from the first rollback, which must not vote.
-`CommitWitnessTest.discardsAPositionAfterASecondRollbackToFormat1AndAReboot` is expected to fail.
+**Failed attempt.** The witness file of 0.2.0 also counted as that proof. A copy can include it, and the model tester of this fix then lost 50 of 50 items
+(`copy_from_first_rollback_loses_commits`). That script passes now, as does the row "intermediate copy with its witness" of `CommitWitnessTest`, which failed.
+
+**Open.** After a second rollback and a reboot, a log without a new highest term equals an old copy from the first rollback, which must not vote.
+`CommitWitnessTest.discardsAPositionAfterASecondRollbackToFormat1AndAReboot` and its variant for format 2 are expected to fail.
 
 **Rejected.** Letting all voters agree on the rollback. One that has acted on the agreement no longer shows it, so a crash could strand the others.
 

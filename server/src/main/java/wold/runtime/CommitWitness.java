@@ -143,11 +143,11 @@ public final class CommitWitness {
             return;
         }
         Position format2Position = decodeFormat2Position(conversion.format2Records(), shard);
-        // Each upgrade erases the earlier release's marker and witness, so these show that the identity is the newer
-        // one.
+        // Each upgrade erases the earlier release's marker. Its witness file proves nothing, since a copy can include
+        // it.
         boolean hasNewIdentity = diskIdentity > 0
                 && diskIdentity != history.diskIdentity()
-                && (diskIdentity == conversion.markerIdentity() || format2Position.index() > 0);
+                && diskIdentity == conversion.markerIdentity();
         if (lastTerm > (hasNewIdentity ? history.firstTerm() : history.maxTerm())) {
             terms[shard] = format2Position.term();
             indexes[shard] = format2Position.index();

@@ -38,7 +38,8 @@ class CommitWitnessTest {
         "second copy that the earlier release trusted, 5, 20, 20, 3, 70",
         "intermediate copy on which the earlier release ran alone, 4, 15, 30, 0, 70",
         "rollback to the first copy, 3, 30, 30, 0, 0",
-        "rollback to the first copy in format 2 and reboot, 3, 30, 0, 3, 3",
+        "intermediate copy with its witness, 4, 15, 0, 3, 70",
+        "rollback to the first copy in format 2, 3, 30, 30, 3, 3",
         "rollback to the second copy and reboot, 6, 30, 0, 0, 0"
     })
     void discardsAPositionOnlyAfterASecondRollback(
@@ -56,6 +57,15 @@ class CommitWitnessTest {
         convertAndCommit(5, 20);
         convertLog(3, 30, 0, 0);
         assertThat(witness.getPosition(0).index()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("H17: without the marker, this log and its witness equal a copy from the first rollback")
+    void discardsAPositionAfterASecondRollbackToFormat2AndAReboot() {
+        convertAndCommit(2, 10);
+        convertAndCommit(5, 20);
+        convertLog(3, 30, 0, 3);
+        assertThat(witness.getPosition(0).index()).isEqualTo(3);
     }
 
     @Test
