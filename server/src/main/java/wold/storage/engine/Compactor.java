@@ -30,6 +30,14 @@ final class Compactor {
 
     private static final double PRECISE_SAMPLING_GROWTH = 1.04;
 
+    /** A step that has taken this long samples no further partition, because a running checkpoint waits for its reads. */
+    private static final long MAX_SAMPLING_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The checkpoint then has the executor for this multiple of the step's duration. */
+    private static final int SAMPLING_PAUSE_FACTOR = 4;
+
+    private static final long MAX_SAMPLING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long SPACE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final PacedTask task;
@@ -118,6 +126,7 @@ final class Compactor {
 
     /** Starts a due merge in the partition with the most files, and returns the result of this step. */
     private long startCompaction() {
+        long startNanos = context.clock().getNanos();
         long freeBytes = context.environment().disk().getFreeBytes();
         long reserveBytes = context.settings().reserveBytes();
         long spareBytes = freeBytes - reserveBytes - context.settings().getWriteBufferBytes();
@@ -140,7 +149,7 @@ final class Compactor {
             List<LiveFile> files = partitions.get(index).getFiles();
             boolean isMergeDue = !policy.selectMerges(measureFiles(index), isSpaceLow, Long.MAX_VALUE)
                     .isEmpty();
-            samplers.get(index)
+            boolean hasSampled = samplers.get(index)
                     .sampleIfGrown(files, isMergeDue || isSpaceLow ? PRECISE_SAMPLING_GROWTH : SAMPLING_GROWTH);
             List<CompactionPolicy.FileSize> sizes = measureFiles(index);
             List<CompactionPolicy.Selection> selections = policy.selectMerges(sizes, isSpaceLow, maxOutputBytes);
@@ -156,6 +165,10 @@ final class Compactor {
             }
             if (isMergeDue || !selections.isEmpty()) {
                 result = SPACE_POLL_NANOS;
+            }
+            long elapsedNanos = context.clock().getNanos() - startNanos;
+            if (hasSampled && elapsedNanos > MAX_SAMPLING_STEP_NANOS) {
+                return elapsedNanos + Math.min(SAMPLING_PAUSE_FACTOR * elapsedNanos, MAX_SAMPLING_PAUSE_NANOS);
             }
         }
         return result;

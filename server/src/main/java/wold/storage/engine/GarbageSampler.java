@@ -27,17 +27,17 @@ final class GarbageSampler {
         return garbageBytesByFile.getOrDefault(file, 0L);
     }
 
-    /** Reads rows at equal distances in {@code files} if those have grown by more than {@code growthFactor}. */
-    void sampleIfGrown(List<LiveFile> files, double growthFactor) {
+    /** Reads rows at equal distances in {@code files} if those have grown by more than {@code growthFactor}, and returns whether it did. */
+    boolean sampleIfGrown(List<LiveFile> files, double growthFactor) {
         if (files.size() < 2) {
-            return;
+            return false;
         }
         long totalBytes = files.stream()
                 .mapToLong(live -> live.file().descriptor.footerOffset())
                 .sum();
         baselineBytes = Math.min(baselineBytes, totalBytes);
         if (totalBytes <= growthFactor * baselineBytes) {
-            return;
+            return false;
         }
         baselineBytes = totalBytes;
         garbageBytesByFile.clear();
@@ -53,5 +53,6 @@ final class GarbageSampler {
             }
             offset -= file.descriptor.footerOffset();
         }
+        return true;
     }
 }
