@@ -10,10 +10,10 @@ final class CompilerTimeAccount {
     /**
      * Totals since the start of the process.
      *
-     * @param cpuNanosPerCore the CPU time of all threads, divided by the number of usable cores
+     * @param unusedNanosPerCore the mean time for which a usable core ran no thread of this process
      * @param compilationNanos the elapsed time of all compilations, which includes their own wait for a core
      */
-    record Sample(ThreadTimes loop, long cpuNanosPerCore, long compilationNanos) {}
+    record Sample(ThreadTimes loop, long unusedNanosPerCore, long compilationNanos) {}
 
     private Sample previous = new Sample(new ThreadTimes(0, 0), 0, 0);
     private long compilerWaitNanos;
@@ -21,8 +21,9 @@ final class CompilerTimeAccount {
     ThreadTimes addSample(Sample sample) {
         long cpuNanos = sample.loop.cpuNanos() - previous.loop.cpuNanos();
         long busyNanos = sample.loop.busyNanos() - previous.loop.busyNanos();
-        // Time that the process did not get went to other processes or guests, and remains starvation.
-        long internalWaitNanos = Math.min(busyNanos, sample.cpuNanosPerCore - previous.cpuNanosPerCore) - cpuNanos;
+        // Other processes or guests may have had all of the unused time, so that much of the wait remains starvation.
+        long internalWaitNanos =
+                busyNanos - cpuNanos - Math.max(0, sample.unusedNanosPerCore - previous.unusedNanosPerCore);
         compilerWaitNanos +=
                 Math.max(0, Math.min(internalWaitNanos, sample.compilationNanos - previous.compilationNanos));
         previous = sample;

@@ -21,7 +21,9 @@ final class LoopResourceMeter implements ResourceMeter {
     public ThreadTimes readThreadTimes() {
         return account.addSample(new CompilerTimeAccount.Sample(
                 new ThreadTimes(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(), thread.getBusyNanos()),
-                system.getProcessCpuTime() / system.getAvailableProcessors(),
+                TimeUnit.MILLISECONDS.toNanos(
+                                ManagementFactory.getRuntimeMXBean().getUptime())
+                        - system.getProcessCpuTime() / system.getAvailableProcessors(),
                 TimeUnit.MILLISECONDS.toNanos(
                         ManagementFactory.getCompilationMXBean().getTotalCompilationTime())));
     }
