@@ -1,19 +1,43 @@
-# H1: no recovery after a restart of all nodes under load
+# H1: slow recovery after a restart of all nodes under load
 
-**Found by** `scripts/benchmark-restart` on nodes with one or two cores ([restart.md](restart.md)). **Open, and not reproduced.** Nothing was changed.
+**Found by** `scripts/benchmark-restart` on nodes with one or two cores ([restart.md](restart.md)). **Partly fixed.**
 
 **Symptom.** Goodput was not back when the run ended, 21 to 27 s after the first commit. Three later runs by a tester recovered in 25 to 45 s.
 
-**Tried,** in the simulator only: one node per site and 250 transactions of 25 items per second. All nodes were killed and restarted, and their
-CPU cost was multiplied for 10 s, in place of code that is not yet compiled.
+**Reproduced** on real processes: one node per site, each pinned to its own cores, with stock clients. All were killed, and started 1 s later.
+Other programs took up to 60% of those cores at times, so equal runs differ widely.
 
-| CPU cost | within 1 s during those 10 s | in each of the next 10 s |
+| cores per node | rate | first commit (s) | from then until 99% stay on time (s) |
+| --- | --- | --- | --- |
+| 1 | 8,000/s | 9.9 | 18 |
+| 1, with TLS | 6,000/s | 17.4 | 23 |
+| 1 | 12,000/s, which overloaded it before the kill too | 10.5 | over 43; goodput was 77 to 99% from the 33rd second |
+| 2, with the first form of the fix | 12,000/s | 6.9 | 23 |
+| 1, without the optimizing compiler | 8,000/s | 5.7 | 5 |
+
+**Causes.**
+
+1. A leader's compilers need 14 to 18 CPU seconds, and get half of its core. The loop has 40%, and runs slow code meanwhile. A JFR profile of the
+   loop had no dominant cost. Goodput rose as that work ended, so the retries do not sustain the overload.
+2. The loop's wait for its own compilers counted as starvation. The node shed all leaders to one that had not compiled that code either,
+   and goodput fell again, in one run from 3,168 to 516/s.
+
+**Fix,** of the second cause. A loop's wait counts as its own CPU time while compilers run, as far as no other process can have caused it.
+A first form also credited some of the wait for other processes, which may have caused [shedding between equally starved nodes](bug-h2-overload-with-large-items.md).
+
+| build; one core and 9,000/s | runs that shed leaders | seconds from the start until 90% of the rate first commit |
 | --- | --- | --- |
-| normal | 99 to 100% | 100% |
-| 4 times | 76 to 99% | 100% |
-| 10 times | 35 to 82% | 100% |
+| before | 2 of 4 | 42 and over 42 in those; 30 and 30 in the others |
+| first form | 0 of 4 | 26 and 32; over 42 in two runs in which other programs took over half of the core at times |
+| final form | 0 of 1 | 40; its leaders were in several sites |
 
-So these clients' retries do not sustain the overload. That agrees with the earlier profile, in which the loops competed with the JIT compiler.
-The simulator has no compiler and no HTTP connections, and its clients give up after 1 s, so it rules out none of those as a cause.
+So the fix removes the second fall, but these few runs show no shorter recovery. 0.2.0 was not run again.
 
-**Test.** There is no expected failure. `RecoveryUnderLoadTest.recoversFromRestartOfAllNodesOnceTheirCpuCostIsNormal` keeps the last row, and passes.
+**Failed attempts** for the first cause, with one or two runs each. Less inlining, no speculative traps, and later profiling (`Tier3DelayOn=1`) were all
+within the spread of equal runs. A niceness of 7 for the compiler reached two thirds of the rate sooner, and 90% later. Without the optimizing compiler, the loop needed 60% more CPU for good,
+which would turn a slow recovery into a permanent overload.
+
+**Cost.** A single restarted node that lags only for its compilers keeps the leaders that it has received, if it is its site's only node.
+
+**Tests.** `CompilerTimeAccountTest`, which fails without the credit. No test shows the first cause, because the simulator has no compiler.
+`RecoveryUnderLoadTest.recoversFromRestartOfAllNodesOnceTheirCpuCostIsNormal` requires a recovery after 10 s at ten times the CPU cost.

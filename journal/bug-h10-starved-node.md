@@ -12,7 +12,7 @@ The cells are the shares within 1 s, by second, from 5 s after the fault.
 | the same | 800 ms | 82 to 89% | 0.2 to 8% |
 | a leader | 400 ms | 25 to 55% in the sixth second, and about 86% from the ninth (12 seeds) | |
 
-**Cause.** With a site lost, the starved node is in every quorum of its shards, so moving leaders cannot help; its replicas would have to move. A starved
+**Cause.** With a site lost, the starved node is in every quorum of its shards, so its long iterations delay each of their commits, wherever the leaders are. A starved
 leader does shed its shards, but takes 7 to 8 s where the target is 5 s. Why it takes that long was not traced.
 
 **Tests.** `RecoveryUnderLoadTest.holdsGoodputWithAStarvedFollowerAndALostSite` is expected to fail.
@@ -34,3 +34,19 @@ It now sheds all leaders at once, and an urgent handover keeps its credit. `hold
 
 So the window of `AdmissionQueue`, which closes at a latency of a third of a second, and the timeouts each explain a part. The healthy leaders do not lag, so their timeouts
 do not grow. No attempt reached 75% in every second, and none was kept. The remaining refusals were not traced; the starved gateway is their likely source.
+
+**Reproduced on real processes,** which showed one more cause. Six nodes had one core each, and stock clients sent 1,500/s. One node of the second site shared its core with six busy
+processes, which made 0% late. The first site was then paused. The starved node kept its 61 leaders, because leaders were only shed to the other of the first two sites.
+
+**Fix.** A shed shard prefers the third site to its home, and the controller judges the third site's node if the alternate one is down.
+
+| starvation, with the first site paused; one run each | within 1 s before | with the fix |
+| --- | --- | --- |
+| Six busy processes | 39 to 43%, for as long as it lasted | 98 to 99% from the tenth second |
+| Stopped for up to 400 ms after every 40 ms | 23 to 35% | 77 to 84% from the eighth second |
+
+Both builds recovered within 4 s of the end of the starvation. The second row remains open, as does the expected failure above.
+
+**Cost.** If the alternate site fails while shards are shed, they lead from the third site, with a longer round trip, until their node has headroom.
+
+**Test.** `RecoveryUnderLoadTest.holdsGoodputWithALostSiteAndANodeThatIsTooSlowToLead` had 85% on time without the fix, and requires 99%.

@@ -28,7 +28,11 @@ The resend and vote timeouts grow with a loop's mean lag from 50 ms, by at most 
 | **Dropped:** also follow the redirect for an earlier transmission | 20 | the same | 6.2 to 15.1 s; five over 10 s |
 | **Kept:** low-priority ballots and longer timeouts | 20 | 4.4 to 6.7 s | 6.6 to 9.7 s |
 
-The runs differ in the time at which the starvation starts. No real cluster was measured.
+The runs differ in the time at which the starvation starts.
+
+**On real processes,** in one run, each of six nodes shared its core with six busy processes, and stock clients sent 1,500/s. For 20 s no leader moved, and 99% were on time.
+A leader was then paused. Its successor led all of its shards within 2 s, 40% were on time in those 2 s, and 97% from the eighth second. The loops lagged by
+5 to 30 ms, so this does not reach the open case below.
 
 **Still open.** Each step still waits for an iteration. With up to 600 ms per iteration, eight runs took 10.1 to 18.9 s, and with 800 ms, 14.6 to 28.0 s.
 Without a fault they took 3.8 to 9.4 s and 5.2 to 10.6 s. A round trip then approaches the request timeout of 2 s.

@@ -1,17 +1,41 @@
 # H2: goodput falls under overload with 2 KB items
 
-**Found by** `scripts/benchmark-overload` on three machines, where it fell to 39% of the base rate. A later run by a tester did not show it.
-**Open, and not reproduced.** Nothing was changed.
+**Found by** `scripts/benchmark-overload` on three machines, where it fell to 39% of the base rate. **Partly fixed.**
+Those machines were not available again, so it is not proven that they had this cause.
 
-**Tried,** in the simulator only, once each: one node per site, and transactions that put two of 50,000 items. The rate was 5,000/s for 2 s, 15,000/s for
-3 s and 4,000/s for 3 s. The CPU model allows about 6,000/s, whatever the item size.
+**Reproduced** on real processes: one node per site with TLS and 1 GiB, each pinned to a core that it shared with a busy process. The rate was 1,500/s, then 6,000/s
+for 32 s. In three periods goodput fell, to as little as 45% of the base rate over 4 s. The leader then had no unfinished write and no lag, and refused nearly everything.
 
-| item | storage | goodput in the overload's last second | within 1 s in the third second after it |
-| --- | --- | --- | --- |
-| 2 KB | production settings, with 32 or 256 MiB | 6,000/s | 100% |
-| 2 KB | the same with 64 MiB, and up to 20 ms for each disk task | 1,600/s | 43% |
-| 2 KB | the simulator's settings: a checkpoint per MiB of log | 1,900/s | 56% |
-| 20 bytes | the same | 6,100/s | 100% |
+**Cause.** Writes are [paced by the running checkpoint](checkpoint-pacing.md), which shares its thread with compaction. Whenever the store has grown by half, compaction samples
+its garbage, with 128 random lookups in each of up to 16 partitions. The partitions grow together, and all were sampled in one step. The checkpoint, and so every write, waited for it.
+Large items grow the store fastest. This was read from the metrics and the code, and then tested by the fix.
 
-Goodput fell only where the experiment itself made storage the bottleneck. Whether the three machines were limited in that way is not known, so this is
-a lead and no reproduction, and there is no test. The next step is to record checkpoint times and disk utilization in the real run.
+**Fix.** A step that has taken 20 ms samples no further partition, and leaves the thread to the checkpoint for four times its duration, at most 1 s.
+
+| build | commits/s, for each 4 s within the overload |
+| --- | --- |
+| before | **678**, 2,125, 2,513, **1,052**, 2,040, 3,254, 2,737 |
+| **Failed attempt:** urgent checkpoints at normal priority | **1,085**, **1,414**, 2,617, 2,224, **1,526**, 3,209, 3,204, 2,598 |
+| the fix, two runs | 2,126, 2,041, 2,961, 2,902, 2,154, 982, 961; and 2,226, 2,386, 2,843, 2,142, 2,399, 875, 546 |
+| the fix, with the final form of [H1's](bug-h1-restart-under-load.md); two runs | 1,735, 2,414, 2,061, 1,698, 1,940, 2,412, 2,278; and 1,596, 1,768, 2,292, 1,468, 1,708, 2,258, 1,862 |
+
+The last two figures of the third row's runs have another cause: the leader shed its shards to an equally starved node that had not compiled the leader's code.
+
+**Still open.** As the overload ended, the last two runs fell to 976 and 388/s for 4 s, and in the second 30% were still late in the next 4 s. The run before the fix had 632/s there.
+The likely cause is the first merges, which share the checkpoint's thread and its low priority. That was not traced, and no test shows it. The failed attempt above, which used a
+second thread, had one such period of 906/s, and was not tried together with the fix.
+
+**Other runs,** before the fix, and once each:
+
+| setup | result |
+| --- | --- |
+| Two cores per node; 8,000, 12,000 and 24,000/s | 11,700 to 13,900/s from the third second of the highest rate |
+| A disk limited to 20 MB/s; 1,600 and 4,800/s in turn, for 16 s each | 901, 1,325, 1,307, 1,211 and 1,304/s |
+| The same with 0.2.0 | 884, 870, 1,225, 1,222 and 1,355/s |
+
+Such a transaction writes 7 KB of log. A slow disk thus bounds the rate, but a higher offered rate does not lower it.
+
+**Cost.** A compaction can start up to 1 s later for each partition that is sampled first. One partition's sample still delays the checkpoint.
+
+**Tests.** `GarbageSamplingTest` had 1,024 reads in one step without the fix. `OverloadTest.holdsTheRateThatASlowDiskSustainsUnderOverloadWithLargeItems`
+guards the rate on a slow disk, and passed before the fix too.

@@ -1,6 +1,6 @@
 # H3: a returning node causes errors
 
-**Found by** `scripts/benchmark-failover`, with up to 540,641 errors at 80% of full load, and 1.2 million on shared cores. **Open.**
+**Found by** `scripts/benchmark-failover`, with up to 540,641 errors at 80% of full load, and 1.2 million on shared cores. **Partly fixed.**
 
 **Reproduced** in the simulator, with two nodes per site and transactions of 25 items. The leader site is killed, and restarted after 5 s.
 
@@ -12,15 +12,14 @@
 
 **Cause,** in part. At 30 and 40% there were at most three refusals, and every late transaction had lost two to ten conflicts. The likely reason is the
 handover: it takes 4 s, each transfer stalls its shard, and with leaders in two sites marks last a round trip longer. The retries then add load.
-The real runs were not profiled.
 
-**Attempts,** in the simulator. Every late transaction arrived during the handover, which now takes 2 s. A wide transaction nearly always needs a shard that is being
+**Attempts,** in the simulator. Every late transaction arrived during the handover, which then took 2 s. A wide transaction nearly always needs a shard that is being
 transferred, and holds its other marks meanwhile. Spacing the transfers thus prolongs the conflicts, as does the drain, in which the leader rejects each `Prepare`.
 The cells count the late transactions in the 10 s after the restart, with one figure per run.
 
 | handover | drain | 25 items, 400/s | 25 items, 800/s | 2 items, 10,000/s |
 | --- | --- | --- | --- | --- |
-| 2 s (current) | 100 ms | 107 | 882 | 2 |
+| 2 s | 100 ms | 107 | 882 | 2 |
 | 2 s, and resends after 20 ms | 100 ms | 85 | | |
 | 6 s | 100 ms | 37 | | |
 | 1 s | 100 ms | 32, 22, 21 | | |
@@ -30,8 +29,25 @@ The cells count the late transactions in the 10 s after the restart, with one fi
 | 0.5 s | none | 0, 0, 0, 0 | 42 | 0 |
 | 50 ms | none | | 1 | 0 |
 
-A handover of 0.5 s (`TransferPacer`) without a drain (`LeaderTransfer`) passed this bug's test, the tests of `wold.raft`, those of overload and slow nodes, and 300 simulator seeds.
-It is not in the product: it came too late for the full test suite, and on real machines a faster handover
-[seemed to cause errors](node-return.md#a-handover-accelerated-itself), so it needs `scripts/benchmark-failover` on an idle machine. The handover of 8 s under lag was not varied.
+**Fix.** The handover takes 0.5 s (`TransferPacer`), and has no drain (`LeaderTransfer`). On real processes that alone made the return of a restarted node without
+a warm-up worse: such a node lags only once it leads, and by then had received up to all leaders. It now says so in its acknowledgements, until it has led for 60 s,
+and receives leaders over 8 s.
 
-**Test.** `RecoveryUnderLoadTest.staysOnTimeWhileTheLeaderSiteReturns` is expected to fail. Its control leaves the site down, and passes.
+**Measured** with one node per site, each pinned to one core, and stock clients. The cells have the late transactions of each return, and its errors in parentheses.
+
+| handover | paused site; 25 items, 700/s | killed site; standard mix, 5,000/s |
+| --- | --- | --- |
+| 2 s, with the drain | 595 (1,031), 123, 65, 65, 34 | 2,666 (4,940), 1,964 (4,017) |
+| 0.5 s | 247 (715), 35, 28, 22, 11 | 8,157 (18,884), 7,437 (16,389) |
+| **0.5 s, or 8 s without a warm-up** | not repeated | 160, 261 |
+
+The last column counts from 22 to 54 s after each run's second restart. The first restarts of the last row had 64,255 and 50,848 late transactions, while other programs took
+up to 70% of the nodes' cores; those of the other rows had 784 to 2,451, and 10,926 to 21,026.
+
+**Still open.** A restarted node serves its first clients with uncompiled code, while they all open their connections. Before the leaders moved, that caused thousands of errors
+in most returns at 5,000/s. The runs at 80% of full load were not repeated.
+
+**Cost.** Leaders are in two sites for 8 s instead of 2 s when a node without a warm-up returns. An acknowledgement has one more flag.
+
+**Tests.** `RecoveryUnderLoadTest.staysOnTimeWhileTheLeaderSiteReturns` and `ElectionTest.transfersSlowlyToANodeWithoutWarmUpUntilItHasLed` failed without their
+parts of the fix. No test shows the open case, because the simulator has no compiler.
