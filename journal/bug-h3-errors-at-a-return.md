@@ -44,6 +44,9 @@ and receives leaders over 8 s.
 The last column counts from 22 to 54 s after each run's second restart. The first restarts of the last row had 64,255 and 50,848 late transactions, while other programs took
 up to 70% of the nodes' cores; those of the other rows had 784 to 2,451, and 10,926 to 21,026.
 
+One node of two per site gained nothing at 5,000/s of the standard mix, in one run of each build. Its return from a pause made 41 transactions late before the fix and 131 with it.
+Its restart made 268 late (5 errors), and then 657 (161).
+
 **Still open.** A restarted node serves its first clients with uncompiled code, while they all open their connections. Before the leaders moved, that caused thousands of errors
 in most returns at 5,000/s. The runs at 80% of full load were not repeated.
 
