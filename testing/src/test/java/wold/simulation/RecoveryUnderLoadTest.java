@@ -52,6 +52,20 @@ class RecoveryUnderLoadTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "H3: a restarted node gets clients and leaders before it has compiled its code",
+            withExceptions = AssertionError.class)
+    void staysOnTimeWhileTheReturningSiteRunsUncompiledCode() {
+        OpenLoad load = createLoadWithoutSiteA();
+        for (SimulatedMachine machine : load.cluster.listSite(SITE_A)) {
+            machine.stepCostNanos = 10 * OpenLoad.STEP_COST_NANOS;
+            machine.startProcess();
+            load.scheduler.scheduleTask(5 * SECOND, () -> machine.stepCostNanos = OpenLoad.STEP_COST_NANOS);
+        }
+        assertWideTransactionsAreOnTime(load);
+    }
+
+    @Test
     void holdsGoodputWithAStarvedFollower() {
         assertGoodputHolds(createLoadWithStarvedFollower());
     }
