@@ -39,7 +39,7 @@ final class TokenIndex {
         this.pool = pool;
         this.records = records;
         this.retentionMillis = retentionMillis;
-        pageAddresses = new long[(int) (recordCount * 3 / PAGE_SLOTS) + 1];
+        pageAddresses = new long[computePageCount(recordCount)];
         for (int page = 0; page < pageAddresses.length; page++) {
             pageAddresses[page] = pool.allocatePage();
             UnsafeApi.setMemory(pageAddresses[page], LedgerPagePool.PAGE_BYTES, (byte) 0);
@@ -52,6 +52,15 @@ final class TokenIndex {
     /** Returns whether it is time to start its replacement, so that this is complete before the room runs out. */
     boolean isNearlyFull() {
         return usedSlotCount > slotCount * 0.65 || records.getTail() - baseOffset > offsetMask / 4 * 3L;
+    }
+
+    /** Returns whether a new index for {@code recordCount} records would take at most half of the pages. */
+    boolean isOversized(long recordCount) {
+        return pageAddresses.length >= 2 * computePageCount(recordCount);
+    }
+
+    private static int computePageCount(long recordCount) {
+        return (int) (recordCount * 3 / PAGE_SLOTS) + 1;
     }
 
     /** Returns whether all {@code recordCount} records of the queue can be indexed. */

@@ -42,7 +42,10 @@ public interface ShardStore {
     /** Reclaims the space of keys that are never read or written again. Their rows may disappear at any later time. */
     void discardRange(KeyRange range);
 
-    /** Returns how many ranges, and rows outside table 0, this process has deleted. */
+    /** Counts a deletion in table 0 that frees enough space for a full follower to need it. */
+    default void recordDeletion() {}
+
+    /** Returns how many ranges, and rows outside table 0, this process has deleted, plus the calls of {@link #recordDeletion}. */
     default long getDeletionCount() {
         return 0;
     }
@@ -55,6 +58,11 @@ public interface ShardStore {
 
     /** Adds a sample of {@code range} to {@code estimate}, which the caller does not use until {@code onEstimated}. */
     void estimateSize(KeyRange range, SizeEstimate estimate, Runnable onEstimated);
+
+    /** Returns false while the node's open snapshots hold too much memory for one of this store. */
+    default boolean canOpenSnapshot() {
+        return true;
+    }
 
     /** Opens a view of all rows as they are at the time of this call. */
     SnapshotReader openSnapshot();

@@ -31,6 +31,7 @@ public final class LoopRows {
     public final LookupKey lookupKey;
     public final TaskBarrier barrier = new TaskBarrier();
     final CachePreloader preloader;
+    final SnapshotBudget snapshotBudget;
     private final PagePool pool;
     private WriteBuffer activeBuffer;
 
@@ -45,7 +46,9 @@ public final class LoopRows {
             Engine engine,
             KeyFilter filter,
             PagePool pool,
-            MemoryPrefaulter prefaulter) {
+            MemoryPrefaulter prefaulter,
+            SnapshotBudget snapshotBudget) {
+        this.snapshotBudget = snapshotBudget;
         this.context = context;
         this.loopExecutor = loop.executor();
         this.engine = engine;

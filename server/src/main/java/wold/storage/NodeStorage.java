@@ -56,6 +56,7 @@ public final class NodeStorage implements AutoCloseable {
         this.checkpointer = new Checkpointer(
                 context, disk, pool, loopContexts.getFirst().random().nextLong());
         this.committer = new InstallCommitter(context, disk);
+        var snapshotBudget = new SnapshotBudget(context.settings().getWriteBufferBytes());
         this.loops = loopContexts.stream()
                 .map(loop -> new StorageLoop(
                         loop,
@@ -63,7 +64,7 @@ public final class NodeStorage implements AutoCloseable {
                         checkpointer,
                         committer,
                         stallDetector,
-                        new LoopRows(context, loop, disk.engine(), filter, pool, prefaulter)))
+                        new LoopRows(context, loop, disk.engine(), filter, pool, prefaulter, snapshotBudget)))
                 .toList();
         this.filterStore = new KeyFilterStore(context, disk.engine(), filter);
     }

@@ -24,6 +24,7 @@ final class SnapshotSource implements ShardStore.SnapshotReader {
 
     private final LoopRows rows;
     private final Executor executor;
+    private final Runnable releaseBudget;
     private boolean isClosed;
 
     /** Only the maintenance executor uses it. */
@@ -32,7 +33,8 @@ final class SnapshotSource implements ShardStore.SnapshotReader {
     /** The part of the last row's value that is in no chunk yet. Only the maintenance executor uses it. */
     private ByteReader unsentValue = new ByteReader(new byte[0]);
 
-    SnapshotSource(LoopRows rows, Supplier<RowCursor> view) {
+    SnapshotSource(LoopRows rows, Supplier<RowCursor> view, Runnable releaseBudget) {
+        this.releaseBudget = releaseBudget;
         this.rows = rows;
         this.executor = rows.context.environment().maintenanceExecutor();
         rows.submitTask(executor, () -> cursor = view.get(), _ -> {});
@@ -84,6 +86,7 @@ final class SnapshotSource implements ShardStore.SnapshotReader {
         if (cursor != null) {
             cursor.close();
             cursor = null;
+            releaseBudget.run();
         }
     }
 }

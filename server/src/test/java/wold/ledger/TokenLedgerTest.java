@@ -35,6 +35,7 @@ class TokenLedgerTest {
             new LedgerPagePool(new LedgerMemory(), byteCount -> Arena.ofAuto().allocate(byteCount));
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private TokenLedger ledger = createLedger();
+    private int deletionCount;
 
     @Test
     void keepsATokenForTheWholeRetentionAndThenForgetsIt() {
@@ -60,6 +61,43 @@ class TokenLedgerTest {
         assertThat(ledger.getRecordCount()).isBetween(85_000L, 86_000L);
         ledger.close();
         assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40_000})
+    void freesTheIndexOfABurstAfterItsExpiry(int laterRecordCount) {
+        Random random = new Random(1);
+        List<Digest> tokens = Stream.generate(() -> createDigest(random))
+                .limit(400_000 + laterRecordCount)
+                .toList();
+        tokens.subList(0, 400_000).forEach(token -> ledger.addRecord(token, token, COMMITTED, UNSIGNED));
+        ledger.indexNewRecords();
+        ledger.advanceClock(RETENTION_MILLIS);
+        List<Digest> laterTokens = tokens.subList(400_000, tokens.size());
+        for (int index = 0; index < laterRecordCount; index++) {
+            ledger.advanceClock(RETENTION_MILLIS + index);
+            ledger.addRecord(laterTokens.get(index), laterTokens.get(index), COMMITTED, UNSIGNED);
+            if (index > 35_000) {
+                ledger.indexNewRecords();
+            }
+        }
+        ledger.indexNewRecords();
+
+        assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(72L * laterRecordCount + 2 * LedgerPagePool.PAGE_BYTES);
+        assertThat(laterTokens)
+                .allMatch(token -> ledger.findEntry(token).payload().equals(token));
+    }
+
+    @Test
+    void reportsExpiryAsADeletionOnlyIfTheLedgerShrinks() {
+        Random random = new Random(1);
+        for (int count = 1; count <= 30_000; count++) {
+            ledger.advanceClock(count * 100L);
+            ledger.addRecord(createDigest(random), createDigest(random), COMMITTED, UNSIGNED);
+        }
+        assertThat(deletionCount).isZero();
+        ledger.advanceClock(ledger.getClockMillis() + RETENTION_MILLIS * 2 / 3);
+        assertThat(deletionCount).isOne();
     }
 
     @ParameterizedTest
@@ -249,6 +287,10 @@ class TokenLedgerTest {
                 getClass().getClassLoader(), new Class<?>[] {ShardStore.class}, (_, method, arguments) -> {
                     if (method.getName().equals("put")) {
                         return rows.compute((byte[]) arguments[0], (_, _) -> (byte[]) arguments[1]);
+                    }
+                    if (method.getName().equals("recordDeletion")) {
+                        deletionCount++;
+                        return null;
                     }
                     var range = (KeyRange) arguments[0];
                     var entry = rows.subMap(range.start(), range.end()).firstEntry();

@@ -43,6 +43,7 @@ final class FakeStorage implements LoopStorage {
     int reservePercent = 100;
     long reserveBytes = 16 << 20;
     long deletionCount;
+    boolean canOpenSnapshot = true;
     boolean hasRequiredSnapshot;
     long syncCount;
     long stallNanos;
@@ -260,6 +261,11 @@ final class FakeStorage implements LoopStorage {
         @Override
         public void estimateSize(KeyRange range, SizeEstimate estimate, Runnable onEstimated) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean canOpenSnapshot() {
+            return canOpenSnapshot;
         }
 
         @Override

@@ -58,6 +58,19 @@ class FullFollowerTest {
     }
 
     @Test
+    void defersASnapshotUntilTheLeaderHasMemoryForIt() {
+        cluster.getNode(3).storage.reservePercent = 30;
+        long commitIndex = pauseFollower();
+        cluster.getNode(1).storage.canOpenSnapshot = false;
+        cluster.getNode(1).storage.deletionCount++;
+        cluster.runFor(60_000);
+        assertThat(cluster.getNode(1).host.getStatistics().sentSnapshotCount()).isZero();
+
+        cluster.getNode(1).storage.canOpenSnapshot = true;
+        cluster.runUntil(3_000, () -> cluster.getNode(3).getStatus(0).appliedIndex() == commitIndex);
+    }
+
+    @Test
     void sendsDeletionsToAFullFollowerAfterTheOtherMembersHaveRestarted() {
         long commitIndex = pauseFollower();
         cluster.isolatedNodeIds.add(3);

@@ -22,6 +22,34 @@ class SnapshotChunkTest {
         }
     }
 
+    @Test
+    void limitsTheCopiesOfWriteBuffersAcrossLoops(@TempDir Path root) {
+        var settings = StorageTestNode.SETTINGS.withMemoryBytes(64 << 20);
+        try (StorageTestNode node = new StorageTestNode(root, settings, "cluster", 2, 1)) {
+            for (int index = 0; index < 60; index++) {
+                node.getStore(index % 2).put(new byte[] {(byte) index}, new byte[100_000]);
+            }
+            node.getStore(2).put(new byte[] {1}, new byte[100]);
+            var abandonedReader = node.getStore(0).openSnapshot();
+            var transfer = new SnapshotTransfer(node, 0, 4);
+            assertThat(node.getStore(1).canOpenSnapshot()).isFalse();
+            assertThat(node.getStore(2).canOpenSnapshot()).isTrue();
+
+            node.runUntil(() -> transfer.isInstalled);
+            // The installation's checkpoint has emptied the buffers.
+            for (int index = 0; index < 30; index++) {
+                node.getStore(1).put(new byte[] {(byte) index}, new byte[100_000]);
+            }
+            assertThat(node.getStore(1).canOpenSnapshot()).isTrue();
+            node.getStore(1).openSnapshot();
+            assertThat(node.getStore(1).canOpenSnapshot()).isFalse();
+
+            abandonedReader.close();
+            node.runSteps(100);
+            assertThat(node.getStore(1).canOpenSnapshot()).isTrue();
+        }
+    }
+
     /** A shard's pending votes are one row, which can exceed a peer frame. */
     @Test
     void splitsALargeRowIntoBoundedChunks(@TempDir Path root) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +57,34 @@ class LargeOutcomeTest {
         simulation.scheduler.runFor(11 * 60 * Scheduler.SECOND);
         var written = (Result.Written) sendWrite(createIncrement(ReturnValues.ALL_OLD), false);
         assertThat(Items.getLong(written.oldItem(), "n")).isEqualTo(27);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {SimulatedDisk.RESERVE_BYTES * 3 / 8, FullDiskTest.MOST_OF_RESERVE_BYTES})
+    void expiresOutcomesOnAFullFollower(long freeBytes) {
+        sendWrite(
+                WriteAction.createPut(Items.encode(Map.of("pk", "large", "sk", "0", "t", "x".repeat(20_000)))), false);
+        for (int count = 0; count < 20; count++) {
+            assertThat(sendWrite(createIncrement(ReturnValues.ALL_OLD), false)).isInstanceOf(Result.Written.class);
+        }
+        for (SimulatedMachine machine : simulation.cluster.listMachines(Scenario.selectSite(Scenario.SITE_C))) {
+            machine.disk.lowFreeBytes = freeBytes;
+            machine.disk.space = SimulatedDisk.Space.LOW;
+        }
+        simulation.scheduler.runFor(5 * 60 * Scheduler.SECOND);
+        assertThat(hasLaggingReplica()).isTrue();
+
+        simulation.scheduler.runFor(7 * 60 * Scheduler.SECOND);
+        assertThat(hasLaggingReplica()).isFalse();
+    }
+
+    private boolean hasLaggingReplica() {
+        return IntStream.range(0, simulation.cluster.settings.shardCount())
+                .anyMatch(shard -> simulation.inspector.listReplicas(shard).stream()
+                                .map(replica -> replica.status().appliedIndex())
+                                .distinct()
+                                .count()
+                        > 1);
     }
 
     @ParameterizedTest

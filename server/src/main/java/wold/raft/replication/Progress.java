@@ -311,6 +311,10 @@ public final class Progress {
 
     void startSnapshot() {
         if (mode == Mode.SNAPSHOT && snapshotSender == null) {
+            if (!group.storage.getStore().canOpenSnapshot()) {
+                loop.snapshots.waitingMembers.add(this);
+                return;
+            }
             loop.reachFaultPoint("raft.beforeSnapshotSend");
             snapshotSender = new SnapshotSender(group, this);
             loop.snapshots.senders.add(snapshotSender);

@@ -28,7 +28,9 @@ public final class SnapshotScheduler {
     /** Sends this tick's share. Called after the peers have sent their logs, which are discarded if they wait too long. */
     public void sendChunks() {
         credit.refillCredit(loop.nowNanos, loop.settings.catchUpWindowBytes());
-        while (!waitingMembers.isEmpty()
+        int uncheckedCount = waitingMembers.size();
+        while (uncheckedCount-- > 0
+                && !waitingMembers.isEmpty()
                 && senders.size() < loop.settings.maxSnapshotCount()
                 && senders.stream().filter(SnapshotSender::isStreaming).count() < MAX_STREAMING_SNAPSHOTS) {
             waitingMembers.remove().startSnapshot();

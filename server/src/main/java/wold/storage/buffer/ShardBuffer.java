@@ -9,6 +9,9 @@ import wold.runtime.ShardStore;
 public final class ShardBuffer {
     private static final int INITIAL_CAPACITY = 8;
 
+    /** The headers and references of a copied row's three objects. */
+    private static final int COPY_OVERHEAD_BYTES = 56;
+
     /** Few reads get past the cache and the key filter, so rows are indexed on demand; this bounds the work that one read can inherit. */
     private static final int MAX_UNINDEXED_ROW_COUNT = 1 << 14;
 
@@ -46,6 +49,11 @@ public final class ShardBuffer {
 
     public long getAllocatedBytes() {
         return allocatedBytes;
+    }
+
+    /** Returns an upper estimate of the heap that {@link MergingCursor#detachFromBuffer} takes for these rows. */
+    public long estimateCopyBytes() {
+        return allocatedBytes + (long) rowCount * COPY_OVERHEAD_BYTES;
     }
 
     public long appendRow(LookupKey key, byte[] valueSource, int valueOffset, int valueLength) {
