@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.LoopStorage.Pressure;
 import wold.runtime.StorageException;
@@ -95,6 +97,38 @@ class LowSpaceTest {
             node.runSteps(2000);
 
             assertThat(countStoredBytes(node)).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "false,true", "true,false"})
+    void freesLargeRowsBesideManySmallOnes(boolean isFull, boolean isDeletion) {
+        try (StorageTestNode node = startNode()) {
+            var random = new SplittableRandom(1);
+            for (int index = 0; index < 2_000; index++) {
+                byte[] value = new byte[index < 40 ? 50_000 : 1];
+                random.nextBytes(value);
+                node.getStore(0)
+                        .put(ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), value);
+            }
+            node.completeCheckpoint();
+            // The first sample needs two files.
+            node.getStore(0).put(new byte[] {1}, new byte[1]);
+            if (isFull) {
+                setFreeBytes(node, SETTINGS.reserveBytes() - 1);
+            }
+            node.completeCheckpoint();
+            node.runSteps(2000);
+            assertThat(countStoredBytes(node)).isGreaterThan(2_000_000);
+
+            for (int index = 0; index < 40; index++) {
+                node.getStore(0)
+                        .put(ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), isDeletion ? null : new byte[1]);
+            }
+            node.completeCheckpoint();
+            node.runSteps(2000);
+
+            assertThat(countStoredBytes(node)).isLessThan(200_000);
         }
     }
 

@@ -149,8 +149,9 @@ final class Compactor {
             List<LiveFile> files = partitions.get(index).getFiles();
             boolean isMergeDue = !policy.selectMerges(measureFiles(index), isSpaceLow, Long.MAX_VALUE)
                     .isEmpty();
-            boolean hasSampled = samplers.get(index)
-                    .sampleIfGrown(files, isMergeDue || isSpaceLow ? PRECISE_SAMPLING_GROWTH : SAMPLING_GROWTH);
+            double growthFactor = isMergeDue || isSpaceLow ? PRECISE_SAMPLING_GROWTH : SAMPLING_GROWTH;
+            // A full disk may never allow that growth.
+            boolean hasSampled = samplers.get(index).sampleIfGrown(files, spareBytes > 0 ? growthFactor : 1);
             List<CompactionPolicy.FileSize> sizes = measureFiles(index);
             List<CompactionPolicy.Selection> selections = policy.selectMerges(sizes, isSpaceLow, maxOutputBytes);
             int unfinishedCount = countUnfinishedInputs(files);

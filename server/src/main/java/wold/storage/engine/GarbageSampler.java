@@ -3,11 +3,17 @@ package wold.storage.engine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /** Estimates how much of each file of one partition a newer file has overwritten or deleted, by looking up some rows. */
 final class GarbageSampler {
     private static final int SAMPLE_COUNT = 128;
+    private static final long MAX_ITEM_BYTES = 400 << 10;
+
+    /** Among more new rows per deletion, as with the expiry of ledger chunks, only growth triggers a sample. */
+    private static final int MAX_ROWS_PER_DELETION = 10;
 
     private final EngineReader reader;
     private final int minStrideBytes;
@@ -16,6 +22,8 @@ final class GarbageSampler {
 
     /** The least size of the partition since the last sample. */
     private long baselineBytes;
+
+    private Set<String> sampledFileNames = Set.of();
 
     GarbageSampler(EngineReader reader, int minStrideBytes) {
         this.minStrideBytes = minStrideBytes;
@@ -27,7 +35,7 @@ final class GarbageSampler {
         return garbageBytesByFile.getOrDefault(file, 0L);
     }
 
-    /** Reads rows at equal distances in {@code files} if those have grown by more than {@code growthFactor}, and returns whether it did. */
+    /** Reads rows at equal distances in {@code files} if those have changed by more than {@code growthFactor}, and returns whether it did. */
     boolean sampleIfGrown(List<LiveFile> files, double growthFactor) {
         if (files.size() < 2) {
             return false;
@@ -36,10 +44,11 @@ final class GarbageSampler {
                 .mapToLong(live -> live.file().descriptor.footerOffset())
                 .sum();
         baselineBytes = Math.min(baselineBytes, totalBytes);
-        if (totalBytes <= growthFactor * baselineBytes) {
+        if (totalBytes + computeMaxDeletedBytes(files) <= growthFactor * baselineBytes) {
             return false;
         }
         baselineBytes = totalBytes;
+        sampledFileNames = files.stream().map(live -> live.file().getName()).collect(Collectors.toSet());
         garbageBytesByFile.clear();
         long strideBytes = Math.max(minStrideBytes, totalBytes / SAMPLE_COUNT);
         long offset = random.nextLong(strideBytes);
@@ -54,5 +63,15 @@ final class GarbageSampler {
             offset -= file.descriptor.footerOffset();
         }
         return true;
+    }
+
+    /** A deletion is small, but may remove an item of the maximum size. */
+    private long computeMaxDeletedBytes(List<LiveFile> files) {
+        return files.stream()
+                .filter(live -> !sampledFileNames.contains(live.file().getName()))
+                .map(live -> live.file().footer)
+                .filter(footer -> footer.rowCount() <= MAX_ROWS_PER_DELETION * footer.deletionCount())
+                .mapToLong(footer -> footer.deletionCount() * MAX_ITEM_BYTES)
+                .sum();
     }
 }
