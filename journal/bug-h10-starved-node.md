@@ -50,3 +50,15 @@ Both builds recovered within 4 s of the end of the starvation. The second row re
 **Cost.** If the alternate site fails while shards are shed, they lead from the third site, with a longer round trip, until their node has headroom.
 
 **Test.** `RecoveryUnderLoadTest.holdsGoodputWithALostSiteAndANodeThatIsTooSlowToLead` had 85% on time without the fix, and requires 99%.
+
+## Regression: a substitute at the third site lost replicas
+
+**Found by** a review. `WeightBalancer` ignores the load of a node that leads shed shards, but looked for that node only at the alternate site.
+With that site down, it lowered the weight of the third site's healthy node, which moves replicas during the outage.
+
+**Fix.** It and `LeaderShedder` both use `Topology.getSubstituteId`.
+
+**Test.** `LoadBalancingTest.substituteAtTheThirdSiteKeepsItsWeight` saw the weight fall from 1,000 to 765 without the fix. Its load model now charges a shard's
+leadership to the first running candidate. The case was not run on real nodes.
+
+**Cost.** None.

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -142,6 +143,14 @@ public final class Topology {
         return leaders.shedShards().stream()
                 .mapToObj(shard -> Objects.requireNonNull(getNode(getFirstReplica(shard, leaders.getHomeSite(shard)))))
                 .collect(Collectors.groupingBy(node -> node.member().name(), TreeMap::new, Collectors.counting()));
+    }
+
+    /** Returns the node that leads {@code shard} while it is shed. */
+    public int getSubstituteId(int shard, IntPredicate isLive) {
+        int alternateId = getFirstReplica(shard, leaders.getAlternateSite(shard));
+        return isLive.test(alternateId)
+                ? alternateId
+                : getFirstReplica(shard, leaders.sites().getLast());
     }
 
     /** Returns all entries, removed nodes included, in id order. */

@@ -96,7 +96,10 @@ final class ControlPlaneCluster implements Clock {
     }
 
     int countReplicas(int nodeId) {
-        return countShards(nodeId, Topology.SITE_COUNT);
+        Topology topology = getHost(runningNodes.firstKey()).getMap().topology();
+        return (int) IntStream.rangeClosed(0, topology.getShardCount())
+                .filter(shard -> topology.getCandidateRank(shard, nodeId) < Topology.SITE_COUNT)
+                .count();
     }
 
     /** Above 1, the node is saturated. */
@@ -104,7 +107,7 @@ final class ControlPlaneCluster implements Clock {
         return cpuPerReplica == 0
                 ? 0
                 : cpuPerReplica
-                        * (countReplicas(nodeId) + countShards(nodeId, 1))
+                        * (countReplicas(nodeId) + countLeaders(nodeId))
                         / cpuShareByNodeId.getOrDefault(nodeId, 1.0);
     }
 
@@ -144,10 +147,10 @@ final class ControlPlaneCluster implements Clock {
     }
 
     /** Counts the shards for which the node is among the first {@code rankCount} candidates. */
-    private int countShards(int nodeId, int rankCount) {
-        Topology topology = getHost(runningNodes.firstKey()).getMap().topology();
-        return (int) IntStream.rangeClosed(0, topology.getShardCount())
-                .filter(shard -> topology.getCandidateRank(shard, nodeId) < rankCount)
+    private int countLeaders(int nodeId) {
+        FakeNode observer = runningNodes.firstEntry().getValue();
+        return (int) IntStream.rangeClosed(0, observer.host.getMap().topology().getShardCount())
+                .filter(shard -> observer.getLeaderId(shard) == nodeId)
                 .count();
     }
 

@@ -46,6 +46,20 @@ class LoadBalancingTest {
     }
 
     @Test
+    void substituteAtTheThirdSiteKeepsItsWeight() {
+        setLeaderUtilization(0.82);
+        IntStream.of(2, 5, 8, 11).forEach(cluster::stopNode);
+        cluster.runFor(5_000);
+        cluster.cpuShareByNodeId.put(1, 0.5);
+        cluster.runUntil(10_000, () -> countShedShards() == 64);
+
+        for (int second = 0; second < 150; second++) {
+            cluster.runFor(1_000);
+            assertThat(getTopology().getNode(3).weight()).isEqualTo(NodeEntry.DEFAULT_WEIGHT);
+        }
+    }
+
+    @Test
     void noiseThatMovesBetweenMachinesChangesNothing() {
         setLeaderUtilization(0.7);
         for (int round = 0; round < 12; round++) {

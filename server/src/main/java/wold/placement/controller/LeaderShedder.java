@@ -192,12 +192,7 @@ public final class LeaderShedder {
 
     /** Returns the health of the node that would lead {@code shard} if it were shed. */
     private @Nullable Health getAlternateHealth(Topology topology, int shard) {
-        LeaderPlacement leaders = topology.getLeaderPlacement();
-        Health health = getHealth.apply(topology.getFirstReplica(shard, leaders.getAlternateSite(shard)));
-        return health != null
-                ? health
-                : getHealth.apply(
-                        topology.getFirstReplica(shard, leaders.sites().getLast()));
+        return getHealth.apply(topology.getSubstituteId(shard, nodeId -> getHealth.apply(nodeId) != null));
     }
 
     private static boolean canAcceptLeader(@Nullable Health target, Health source, boolean isSourceStarved) {

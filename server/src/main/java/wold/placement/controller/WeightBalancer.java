@@ -137,7 +137,7 @@ final class WeightBalancer {
         IntHashSet substituteIds = new IntHashSet();
         leaders.shedShards().stream().forEach(shard -> {
             sheddingIds.add(topology.getFirstReplica(shard, leaders.getHomeSite(shard)));
-            substituteIds.add(topology.getFirstReplica(shard, leaders.getAlternateSite(shard)));
+            substituteIds.add(topology.getSubstituteId(shard, nodeId -> getHeartbeat.apply(nodeId) != null));
         });
         for (String site : topology.getSites()) {
             // The load of a node that leads another's shards says nothing about its own share.
