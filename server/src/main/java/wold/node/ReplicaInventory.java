@@ -12,6 +12,7 @@ import wold.raft.ReplicaStatus.WaitReason;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
+import wold.runtime.Generations;
 
 /**
  * What one node contributes to a {@link ResetPlan}; the response of {@code DescribeReplicas}.
@@ -38,6 +39,12 @@ public record ReplicaInventory(
             boolean serving,
             boolean incomplete,
             WaitReason waitReason) {}
+
+    /** A map's version carries its generation as a term does. */
+    public long computeHighestGeneration() {
+        return Generations.getGeneration(
+                replicas.stream().mapToLong(Replica::term).reduce(mapVersion, Math::max));
+    }
 
     /** Returns the nodes that lack a complete replica of a shard for which the newest map names them as voters. */
     public static Set<Integer> findIncompleteVoterIds(List<ReplicaInventory> inventories) {

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import wold.node.ReplicaInventory.Replica;
 import wold.placement.MapReset;
@@ -59,14 +58,10 @@ public record ResetPlan(
                 .collect(Collectors.toCollection(TreeSet::new));
         newest.removedIds().forEach(unansweredIds::remove);
         inventories.forEach(inventory -> unansweredIds.remove(inventory.nodeId()));
-        // A map's version carries its generation as a term does.
-        long highestTerm = inventories.stream()
-                .flatMapToLong(inventory -> LongStream.concat(
-                        LongStream.of(inventory.mapVersion()),
-                        inventory.replicas().stream().mapToLong(Replica::term)))
-                .max()
-                .orElse(0);
-        int generation = Math.toIntExact(Math.max(usedGeneration, Generations.getGeneration(highestTerm)) + 1);
+        int generation = Math.toIntExact(1
+                + inventories.stream()
+                        .mapToLong(ReplicaInventory::computeHighestGeneration)
+                        .reduce(usedGeneration, Math::max));
         Map<Integer, List<Replica>> replicasByShard = inventories.stream()
                 .flatMap(inventory -> inventory.replicas().stream())
                 .collect(Collectors.groupingBy(Replica::shard));

@@ -11,6 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition;
+import wold.placement.map.ClusterMap;
+import wold.placement.map.MapStatus;
 import wold.transaction.snapshot.SnapshotResult;
 
 /** Resends to the cluster in which the table {@code accounts} was backed up, deleted and restored. */
@@ -177,6 +179,48 @@ class RestoredTableResendTest {
                             .toString())
                     .contains("COMMITTED");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DescribeTransaction", "CancelTransaction"})
+    void reportsACommitWithoutTheMetadataGroup(String operation) {
+        restoreBackup(createBackup());
+        scenario.scheduler.runFor(Scheduler.SECOND);
+        api.failsRefresh = true;
+        assertThat(sendWrite("TransactWriteItems", "token")).isEmpty();
+        assertThat(api.sendRequest(operation, "{'ClientRequestToken':'token'}").toString())
+                .contains("COMMITTED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoRevertedCommitThroughAGatewayThatMissedThePublication(boolean hasStagingTable) {
+        sendWrite("TransactWriteItems", "reverted");
+        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'accounts'}");
+        ClusterMap mapWithoutStagingTable = waitForMap();
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(STAGING_NAME));
+        ClusterMap mapWithStagingTable = waitForMap();
+        ClusterMap staleMap = hasStagingTable ? mapWithStagingTable : mapWithoutStagingTable;
+        MapStatus status = scenario.cluster.awaitResult(
+                () -> "the shards were not fenced",
+                callback -> scenario.cluster.connectClient(
+                        0,
+                        Scenario.selectSite(Scenario.SITE_A),
+                        loop -> loop.getNodeLoop().getCatalog().fenceShards(callback)));
+        assertThat(status).isEqualTo(MapStatus.OK);
+        api.sendSuccessfulRequest(
+                "PublishTables", "{'Tables':[{'TableName':'accounts','StagingTableName':'" + STAGING_NAME + "'}]}");
+
+        api.staleVersion = staleMap.version();
+        api.staleTables.putAll(staleMap.tables());
+        assertThat(SimulatedApi.getErrorType(
+                        api.sendRequest("DescribeTransaction", "{'ClientRequestToken':'reverted'}")))
+                .isIn(UNKNOWN, "ServiceUnavailable");
+    }
+
+    private ClusterMap waitForMap() {
+        scenario.scheduler.runFor(Scheduler.SECOND);
+        return scenario.cluster.machines.getFirst().getProcess().getNode().getMap();
     }
 
     @Test

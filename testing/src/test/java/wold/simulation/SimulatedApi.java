@@ -18,6 +18,7 @@ import wold.item.TableDefinition;
 import wold.node.NodeLoop;
 import wold.placement.catalog.Catalog;
 import wold.placement.map.AccessKey;
+import wold.placement.map.MapStatus;
 import wold.transaction.protocol.ResendContext;
 
 /** Sends API requests to a simulated cluster. Their JSON has single quotes in place of double quotes. */
@@ -30,6 +31,9 @@ final class SimulatedApi {
 
     /** If positive, the version of the gateway's catalog until it has looked up a table. */
     long staleVersion;
+
+    /** Whether each refresh of the catalog fails, as while the metadata group is down. */
+    boolean failsRefresh;
 
     String invocationId;
     int firstAttemptNonce;
@@ -93,11 +97,19 @@ final class SimulatedApi {
         return response.path("__type").asString("").replaceFirst(".*#", "");
     }
 
+    @SuppressWarnings("unchecked")
     private Catalog addStaleTables(Catalog catalog) {
         return (Catalog) Proxy.newProxyInstance(
                 Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, method, arguments) -> {
                     if (method.getName().equals("refresh")) {
+                        if (failsRefresh) {
+                            ((Consumer<MapStatus>) arguments[0]).accept(MapStatus.UNAVAILABLE);
+                            return null;
+                        }
                         staleTables.clear();
+                    }
+                    if (method.getName().equals("getTables") && !staleTables.isEmpty()) {
+                        return staleTables.values();
                     }
                     if (method.getName().equals("getTable")) {
                         staleVersion = 0;

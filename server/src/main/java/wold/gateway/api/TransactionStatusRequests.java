@@ -5,6 +5,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import wold.item.Digest;
 import wold.item.RestorePoint;
+import wold.item.TableDefinition;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Result;
 
@@ -25,25 +26,34 @@ final class TransactionStatusRequests {
         return () -> fetchStatus(call, (database, callback) -> database.cancelTransaction(token, callback));
     }
 
-    /** A ledger record does not name its tables, so a commit is checked against the restores of all current tables. */
+    /**
+     * A restore fences the shards once its staging tables exist. So a catalog that the token's shard has accepted can lack a
+     * publication only if it has a staging table.
+     */
     private static void fetchStatus(Call call, BiConsumer<Database, Consumer<Result>> sendRequest) {
         sendRequest.accept(call.getDatabase(), result -> {
             if (!(result instanceof Result.Committed)) {
                 handleResult(call, result);
-                return;
+            } else if (call.getContext().catalog().getTables().stream()
+                    .anyMatch(table -> TableDefinition.isStagingName(table.name()))) {
+                call.refreshCatalog(() -> checkCommit(call, result, sendRequest));
+            } else {
+                checkCommit(call, result, sendRequest);
             }
-            call.refreshCatalog(() -> {
-                List<RestorePoint> restorePoints = call.getContext().catalog().getTables().stream()
-                        .map(table -> table.history().restorePoint())
-                        .filter(restorePoint -> restorePoint.deletionNumber() > 0)
-                        .toList();
-                if (restorePoints.isEmpty()) {
-                    handleResult(call, result);
-                } else {
-                    sendRequest.accept(call.getDatabase(restorePoints), checked -> handleResult(call, checked));
-                }
-            });
         });
+    }
+
+    /** A ledger record does not name its tables, so a commit is checked against the restores of all current tables. */
+    private static void checkCommit(Call call, Result commit, BiConsumer<Database, Consumer<Result>> sendRequest) {
+        List<RestorePoint> restorePoints = call.getContext().catalog().getTables().stream()
+                .map(table -> table.history().restorePoint())
+                .filter(restorePoint -> restorePoint.deletionNumber() > 0)
+                .toList();
+        if (restorePoints.isEmpty()) {
+            handleResult(call, commit);
+        } else {
+            sendRequest.accept(call.getDatabase(restorePoints), checked -> handleResult(call, checked));
+        }
     }
 
     private static Digest readToken(Call call) {

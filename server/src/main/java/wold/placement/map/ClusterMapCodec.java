@@ -121,7 +121,7 @@ public final class ClusterMapCodec {
                                 reader,
                                 source -> new ExecutedCalls.Entry(
                                         source.readLong(), source.readVarlong(), source.readBoolean()))),
-                formatVersion < 3 ? TableDeletions.NONE : TableDeletions.readFrom(reader));
+                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader));
     }
 
     private static ByteWriter encodeCatalog(ClusterMap map) {

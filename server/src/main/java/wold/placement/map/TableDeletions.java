@@ -21,6 +21,9 @@ import wold.runtime.ByteWriter;
 public record TableDeletions(int count, int evictedNumber, List<Tombstone> tombstones) {
     static final TableDeletions NONE = new TableDeletions(0, 0, List.of());
 
+    /** For a map of a release before 0.3.0, which may have deleted a table of any name without a tombstone. */
+    static final TableDeletions UNRECORDED = new TableDeletions(1, 1, List.of());
+
     static final int MAX_TOMBSTONE_COUNT = 1_024;
 
     /** Exceeds the deletions that a recovery can lose. */

@@ -2,12 +2,14 @@ package wold.placement.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.ConflictMode;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.ledger.RecordOrigin;
+import wold.routing.Topologies;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
 
@@ -49,6 +51,41 @@ class TableDeletionsTest {
         RecordOrigin origin = RecordOrigin.createOrigin(0, 3).withEpoch(1);
         assertThat(origin.mayBeRevertedBy(createRestorePoint(deletions), deletions.count()))
                 .isTrue();
+    }
+
+    @Test
+    void confirmsNoEarlierWriteToATableThatAnEarlierReleaseDeleted() {
+        TableDeletions deletions = decodeDeletionsOfFormat2();
+        RestorePoint restorePoint = createRestorePoint(deletions);
+        assertThat(RecordOrigin.UNKNOWN.mayBeRevertedBy(restorePoint, deletions.count()))
+                .isTrue();
+        assertThat(RecordOrigin.createOrigin(0, deletions.count()).mayBeRevertedBy(restorePoint, deletions.count()))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L8: an earlier release kept no id of a deleted table",
+            withExceptions = AssertionError.class)
+    void keepsTheOriginalIdOfATableThatAnEarlierReleaseDeleted() {
+        assertThat(createRestorePoint(decodeDeletionsOfFormat2()).originalTableId())
+                .isEqualTo(ACCOUNTS.id());
+    }
+
+    private static TableDeletions decodeDeletionsOfFormat2() {
+        ClusterMap map = ClusterMap.createFounding(
+                        Topologies.createTopology(1, 1, 3), new AccessKey("id", "secret", true, true))
+                .withTable(ACCOUNTS)
+                .withoutTable(ACCOUNTS.name());
+        // Without tables, format 2 is a prefix of the current format.
+        byte[] content = MapSections.decompressSections(ClusterMapCodec.encode(map));
+        content[0] = 2;
+        var writer = new ByteWriter(0);
+        for (byte value : content) {
+            writer.writeByte(value);
+        }
+        return ClusterMapCodec.decode(MapSections.compressSections(List.of(writer)))
+                .tableDeletions();
     }
 
     private static RestorePoint createRestorePoint(TableDeletions deletions) {

@@ -17,6 +17,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
+import wold.node.monitoring.OperatorApi;
+import wold.runtime.Generations;
 import wold.tools.cluster.AdminClient;
 
 /** Restores that a proxy stops or delays at a chosen request. */
@@ -116,6 +119,37 @@ class RestoreInterruptionTest extends BackupTestBase {
         client.callCluster("DeleteTable", Map.of("TableName", stagingName));
         runImport(export, "").requireSuccess();
         assertThat(scanTable("damaged")).hasSize(300);
+    }
+
+    @Test
+    void fencesTheShardsBetweenTheCreationAndThePublicationOfItsStagingTable() throws Exception {
+        runThroughProxy(
+                        writeExport("unfenced", createItems(1)),
+                        KEYS,
+                        (operation, _) -> InterceptingProxy.refuseIf(operation.equals("FenceShards")))
+                .requireFailure();
+        assertThat(listTables())
+                .anyMatch(name -> RestoreTables.isStagingNameOf(name, "unfenced"))
+                .doesNotContain("unfenced");
+    }
+
+    /** The proxy reports a later generation from the first {@code recoveryOperation} on. */
+    @ParameterizedTest
+    @CsvSource({"Scan,false", "PublishTables,true"})
+    void failsIfARecoveryFollowsTheStartOfTheCount(String recoveryOperation, boolean isPublished) throws Exception {
+        String name = "recovered_" + recoveryOperation;
+        var inventory = (ObjectNode) client.callCluster("DescribeReplicas", Map.of());
+        ((ObjectNode) inventory.requiredAt("/Replicas/0")).put("Term", Generations.getFirstTerm(1));
+        var response = new AdminClient.Response(200, OperatorApi.MAPPER.writeValueAsBytes(inventory));
+        var isRecovered = new AtomicBoolean();
+        Run run = runThroughProxy(writeExport(name, createItems(1)), KEYS, (operation, body) -> {
+            if (operation.equals(recoveryOperation) && body.contains(name + ".restoring-")) {
+                isRecovered.set(true);
+            }
+            return Optional.of(response).filter(_ -> isRecovered.get() && operation.equals("DescribeReplicas"));
+        });
+        assertThat(run.requireFailure()).contains("`cluster recover`");
+        assertThat(listTables().contains(name)).isEqualTo(isPublished);
     }
 
     private String findStagingName(String targetName) {

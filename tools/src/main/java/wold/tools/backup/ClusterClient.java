@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import wold.node.ReplicaInventory;
 import wold.node.monitoring.ClusterReport;
 import wold.node.monitoring.OperatorApi;
 import wold.tools.cluster.AdminClient;
@@ -21,6 +23,7 @@ final class ClusterClient {
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration FAILED_NODE_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_BACKOFF_MILLIS = 1_000;
+    private static final int MAX_CONCURRENT_REQUESTS = 256;
 
     private final AdminClient client;
     private final Map<ClusterFile.Node, Long> failureNanosByNode = new ConcurrentHashMap<>();
@@ -40,6 +43,35 @@ final class ClusterClient {
     /** Fails without retries if the cluster is unreachable or the key has no admin rights. */
     ClusterReport describeCluster() {
         return OperatorApi.MAPPER.treeToValue(client.callCluster("DescribeCluster", Map.of()), ClusterReport.class);
+    }
+
+    /** Returns the highest generation of the nodes that answer, which each {@code cluster recover} increases. */
+    long fetchHighestGeneration() {
+        // The request with retries ensures that one node answers.
+        Stream<JsonNode> responses = Stream.concat(
+                Stream.of(callOperation("DescribeReplicas", Map.of())),
+                getNodes().stream()
+                        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, this::describeReplicas))
+                        .flatMap(Optional::stream));
+        return responses
+                .map(response -> OperatorApi.MAPPER.treeToValue(response, ReplicaInventory.class))
+                .mapToLong(ReplicaInventory::computeHighestGeneration)
+                .max()
+                .orElseThrow();
+    }
+
+    private Optional<JsonNode> describeReplicas(ClusterFile.Node node) {
+        try {
+            return Optional.of(client.sendRequest(
+                            node,
+                            "DescribeReplicas",
+                            OperatorApi.MAPPER.writeValueAsBytes(Map.of()),
+                            AdminClient.OPERATION_TIMEOUT))
+                    .filter(Response::isSuccess)
+                    .map(Response::parseBody);
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     /** Throws {@link CommandException} for an error response. */

@@ -69,6 +69,9 @@ final class Restore {
                 tasks,
                 task -> task.getFile().verifyChecksum(task.target().export().directory()));
         targets.forEach(target -> target.state().createTables());
+        // A node whose map lacks the staging tables could report a transaction that their publication reverts as
+        // committed.
+        var _ = cluster.callOperation("FenceShards", Map.of());
         String rate = loadFiles(tasks, throttle);
         // A resent request cannot apply to a table under a name that its items never had.
         if (!options.skipsTokenWait
@@ -76,9 +79,20 @@ final class Restore {
             waitForTokenExpiry(startNanos);
         }
         var counter = new ItemCounter(cluster, options.concurrency, throttle);
+        long generation = cluster.fetchHighestGeneration();
         targets.forEach(target -> target.state().requireAllItems(counter));
+        if (cluster.fetchHighestGeneration() > generation) {
+            throw new CommandException(
+                    "`cluster recover` reset shards during the count of the items; repeat the command");
+        }
         publishTables(targets);
-        return "Loaded " + rate + ". " + finishRestore(targets);
+        String summary = "Loaded " + rate + ". " + finishRestore(targets);
+        if (cluster.fetchHighestGeneration() > generation) {
+            throw new CommandException(
+                    "`cluster recover` reset shards after the count of the items, so the published tables %s may be incomplete; delete them and repeat the command"
+                            .formatted(formatNames(targets)));
+        }
+        return summary;
     }
 
     private void publishTables(List<Target> targets) {
