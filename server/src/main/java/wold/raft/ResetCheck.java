@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wold.raft.RaftMessage.ResetReply;
 import wold.raft.log.Configuration;
@@ -25,12 +26,18 @@ final class ResetCheck {
     private final long expiryNanos;
     private final Map<Integer, ResetReply> repliesByNodeId = new TreeMap<>();
 
+    /** For the queries to non-members, of whose replies only the revocation counts. */
+    private final long witnessNonce;
+
+    private final Map<Integer, Long> revocationVersionByNodeId = new TreeMap<>();
+
     ResetCheck(RaftGroup group, ResetOrder order, long keyHash) {
         this.loop = group.loop;
         this.group = group;
         this.order = order;
         this.keyHash = keyHash;
         this.nonce = loop.context.random().nextLong();
+        this.witnessNonce = ~nonce;
         this.expiryNanos = loop.context.clock().getNanos() + loop.settings.electionTimeoutNanos();
     }
 
@@ -57,6 +64,9 @@ final class ResetCheck {
         if (reply.nonce() == nonce) {
             repliesByNodeId.put(senderId, reply);
         }
+        if (reply.nonce() == nonce || reply.nonce() == witnessNonce) {
+            revocationVersionByNodeId.put(senderId, reply.revocationVersion());
+        }
     }
 
     /** Queries the nodes whose replies are missing. Returns null once the order may be applied. */
@@ -67,13 +77,13 @@ final class ResetCheck {
         }
         ResetReply source = repliesByNodeId.get(order.sourceId());
         if (source == null) {
-            return sendQueries(List.of(order.sourceId()));
+            return sendQueries(List.of(order.sourceId()), nonce);
         }
         return Generations.getGeneration(source.lastTerm()) == order.generation() ? null : ResetResult.SOURCE_NOT_RESET;
     }
 
     private @Nullable ResetResult pollMembers(Set<Integer> removedIds) {
-        repliesByNodeId.put(loop.nodeId, createReply(group, nonce, keyHash));
+        handleReply(loop.nodeId, createReply(group, nonce, keyHash));
         Configuration newest = repliesByNodeId.values().stream()
                 .map(ResetReply::configuration)
                 .reduce((first, second) -> second.isNewerThan(first) ? second : first)
@@ -81,10 +91,20 @@ final class ResetCheck {
         var missingIds = new TreeSet<>(newest.getMembers());
         missingIds.removeIf(loop.placement::isRemoved);
         Arrays.stream(loop.placement.getDesiredVoters(group.shard)).forEach(missingIds::add);
-        missingIds.removeIf(nodeId -> removedIds.contains(nodeId) && loop.peerStatus.isSuspected(nodeId));
+        Predicate<Integer> hasLeft = nodeId -> removedIds.contains(nodeId) && loop.peerStatus.isSuspected(nodeId);
+        missingIds.removeIf(hasLeft);
         missingIds.addAll(order.voters());
         missingIds.removeAll(repliesByNodeId.keySet());
-        return missingIds.isEmpty() ? evaluateReplies(newest) : sendQueries(missingIds);
+        List<Integer> missingWitnessIds = Arrays.stream(loop.placement.getRevocationWitnessIds(group.shard))
+                .boxed()
+                .filter(nodeId -> !revocationVersionByNodeId.containsKey(nodeId) && !missingIds.contains(nodeId))
+                .filter(hasLeft.negate())
+                .toList();
+        ResetResult witnessResult = sendQueries(missingWitnessIds, witnessNonce);
+        if (!missingIds.isEmpty()) {
+            return sendQueries(missingIds, nonce);
+        }
+        return missingWitnessIds.isEmpty() ? evaluateReplies(newest) : witnessResult;
     }
 
     private @Nullable ResetResult evaluateReplies(Configuration configuration) {
@@ -93,8 +113,7 @@ final class ResetCheck {
             // The newer map may lack the key that has signed the order.
             return ResetResult.PENDING;
         }
-        if (repliesByNodeId.values().stream()
-                .anyMatch(reply -> reply.revocationVersion() > loop.placement.getVersion())) {
+        if (revocationVersionByNodeId.values().stream().anyMatch(version -> version > loop.placement.getVersion())) {
             return ResetResult.REVOCATION_WITNESSED;
         }
         long highestTerm = repliesByNodeId.values().stream()
@@ -119,8 +138,8 @@ final class ResetCheck {
                 : null;
     }
 
-    private ResetResult sendQueries(Collection<Integer> nodeIds) {
-        nodeIds.forEach(nodeId -> group.sendMessage(nodeId, new RaftMessage.ResetQuery(nonce, keyHash)));
+    private ResetResult sendQueries(Collection<Integer> nodeIds, long queryNonce) {
+        nodeIds.forEach(nodeId -> group.sendMessage(nodeId, new RaftMessage.ResetQuery(queryNonce, keyHash)));
         return nodeIds.stream().anyMatch(loop.peerStatus::isSuspected)
                 ? ResetResult.MEMBER_UNREACHABLE
                 : ResetResult.PENDING;

@@ -104,6 +104,21 @@ class LostHistoryTest {
     }
 
     @Test
+    void refusesTheOrdersOfAKeyWhoseRevocationOnlyNodesWithoutAMetadataReplicaWitnessed() {
+        addKey();
+        loseHistory(
+                () -> {
+                    revokeKey();
+                    for (int site : List.of(SITE_A, SITE_B)) {
+                        cluster.listSite(site).get(1).witness = new CommitWitness(cluster.settings.shardCount() + 1);
+                    }
+                },
+                0,
+                1);
+        assertRefusesRevokedKey();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "X13: no surviving disk or witness has the revocation",
             withExceptions = AssertionError.class)

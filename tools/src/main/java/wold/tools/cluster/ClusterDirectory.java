@@ -112,8 +112,8 @@ public final class ClusterDirectory {
         deleteFile(FOUNDING_PENDING_FILE);
     }
 
-    /** Returns whether a {@code cluster recover} has begun to change the cluster, and none has succeeded since. */
-    public boolean isRecoveryPending() {
+    /** Returns whether a {@code cluster recover} may have changed the cluster, and none has succeeded since. */
+    boolean isRecoveryPending() {
         return !Files.notExists(path.resolve(RECOVERY_PENDING_FILE));
     }
 
@@ -144,11 +144,19 @@ public final class ClusterDirectory {
 
     /** Returns the generation of the latest {@code cluster recover}, or 0. */
     int readUsedGeneration() {
-        Path file = path.resolve(GENERATION_FILE);
+        return readGeneration(path.resolve(GENERATION_FILE));
+    }
+
+    /** Returns the generation of the first run of the pending recovery, or 0. */
+    int readPendingGeneration() {
+        return readGeneration(path.resolve(RECOVERY_PENDING_FILE));
+    }
+
+    private static int readGeneration(Path file) {
         try {
-            return Files.exists(file)
-                    ? Integer.parseInt(PrivateFiles.readText(file).strip())
-                    : 0;
+            return Files.notExists(file)
+                    ? 0
+                    : Integer.parseInt(PrivateFiles.readText(file).strip());
         } catch (NumberFormatException exception) {
             throw new CommandException(file + " does not contain an integer", exception);
         }
@@ -156,7 +164,9 @@ public final class ClusterDirectory {
 
     /** Also marks the recovery as pending. */
     void recordUsedGeneration(int generation) {
-        PrivateFiles.writeText(path.resolve(RECOVERY_PENDING_FILE), "");
+        if (!isRecoveryPending()) {
+            PrivateFiles.writeText(path.resolve(RECOVERY_PENDING_FILE), generation + "\n");
+        }
         PrivateFiles.writeText(path.resolve(GENERATION_FILE), Math.max(generation, readUsedGeneration()) + "\n");
         syncDirectory();
     }

@@ -137,6 +137,21 @@ public final class DisasterRecovery {
         finishRecovery();
     }
 
+    /** Returns whether an earlier run needs {@link #finishRecovery}. Deletes its mark if every node shows that it reset no shard. */
+    public boolean checkPendingRecovery() {
+        if (!directory.isRecoveryPending()) {
+            return false;
+        }
+        int generation = directory.readPendingGeneration();
+        List<ReplicaInventory> inventories = fetchInventories();
+        if (inventories.size() < client.getClusterFile().nodes().size()
+                || inventories.stream().anyMatch(inventory -> inventory.computeHighestGeneration() >= generation)) {
+            return true;
+        }
+        directory.recordRecoveryEnd();
+        return false;
+    }
+
     /** Returns once every shard serves, refuses the lost maps, and survives the loss of a site again. */
     public void finishRecovery() {
         waitUntil(

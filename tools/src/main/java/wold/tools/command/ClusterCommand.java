@@ -128,13 +128,13 @@ public final class ClusterCommand {
         try (AdminClient client = new AdminClient(new ClusterDirectory(directory.path).readClusterFile())) {
             var recovery = new DisasterRecovery(new ClusterDirectory(directory.path), client);
             ResetPlan plan = recovery.createPlan();
-            if (plan.orders().isEmpty() && !new ClusterDirectory(directory.path).isRecoveryPending()) {
+            if (plan.orders().isEmpty() && !recovery.checkPendingRecovery()) {
                 System.out.println("No shard needs a recovery. Nothing was changed.");
                 return 0;
             }
             System.out.println(
                     plan.orders().isEmpty()
-                            ? "An interrupted recovery has reset its shards, and remains to be completed."
+                            ? "An interrupted recovery may have reset shards, and remains to be completed."
                             : recovery.describePlan(plan, keptKeyIds));
             if (!acceptsDataLoss) {
                 System.out.println("Nothing was changed. To proceed, add --accept-data-loss.");

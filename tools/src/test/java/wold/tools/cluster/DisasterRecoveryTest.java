@@ -181,7 +181,7 @@ class DisasterRecoveryTest {
 
     @Test
     void completesARecoveryThatWasInterruptedAfterItsResets() {
-        new ClusterDirectory(directory).recordUsedGeneration(1);
+        markRecoveryAsInterrupted();
         assertThat(Main.createCommandLine().execute("cluster", "recover", "--dir=" + directory))
                 .isOne();
         assertThat(hasLoggedFence()).isFalse();
@@ -192,8 +192,16 @@ class DisasterRecoveryTest {
     }
 
     @Test
-    void returnsOnlyOnceEveryVoterIsComplete() throws Exception {
+    void requiresNoCompletionOfARecoveryThatResetNoShard() {
         new ClusterDirectory(directory).recordUsedGeneration(1);
+        assertThat(Main.createCommandLine().execute("cluster", "recover", "--dir=" + directory))
+                .isZero();
+        assertThat(new ClusterDirectory(directory).readUsedGeneration()).isOne();
+    }
+
+    @Test
+    void returnsOnlyOnceEveryVoterIsComplete() throws Exception {
+        markRecoveryAsInterrupted();
         cluster.isolateNodes("c");
         swapDisks("original", null, "c0");
         var exitCode = new FutureTask<Integer>(this::runRecovery);
@@ -242,6 +250,12 @@ class DisasterRecoveryTest {
         assertThat(runRecovery("--skip-token-wait")).isZero();
         waitUntil(ClusterStatus::isSettled);
         assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
+    }
+
+    /** The replicas have the generation of a first run. The orders of a second one were refused. */
+    private void markRecoveryAsInterrupted() {
+        new ClusterDirectory(directory).recordUsedGeneration(0);
+        new ClusterDirectory(directory).recordUsedGeneration(1);
     }
 
     private boolean hasLoggedFence() {
