@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,11 +20,14 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.SdkBytes;
@@ -31,10 +35,12 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
 import software.amazon.awssdk.services.dynamodb.model.IdempotentParameterMismatchException;
+import software.amazon.awssdk.services.dynamodb.model.InternalServerErrorException;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
 import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
 import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
+import wold.tools.Main;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.ClusterStatus;
@@ -87,6 +93,34 @@ class UpgradeTest {
             runShell("rm -r ?0/data ?0/*.witness");
             extractArchive(dataFormat);
             startAndAssertStatus(ClusterStatus::isSettled);
+        }
+    }
+
+    /** Nothing in the data of release 0.2.0 shows whether a restore gave {@code accounts} its name. */
+    @Test
+    @ExpectedToFail(value = "L8: release 0.2.0 did not mark restored tables", withExceptions = AssertionError.class)
+    void waitsForTokensBeforeRenamingATableOfAnEarlierRelease() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive(2);
+            try (LocalCluster _ = LocalCluster.start(directory, LocalClusterOptions.DEFAULT)) {
+                Path backup = directory.resolve("backup");
+                runCommand("backup", "--table=accounts", "--output=" + backup);
+                var restore = new FutureTask<>(
+                        () -> runCommand("restore", "--table=accounts:original", "--input=" + backup), true);
+                Thread thread = Thread.ofPlatform().daemon().start(restore);
+                boolean isPublished = thread.join(Duration.ofSeconds(60)) && restore.get();
+                thread.interrupt();
+                assertThat(isPublished).isFalse();
+            }
+        }
+    }
+
+    private void runCommand(String command, String tableOption, String directoryOption) {
+        int exitCode = Main.createCommandLine()
+                .execute(command, "--cluster=" + directory.resolve("cluster.json"), tableOption, directoryOption);
+        if (exitCode != 0) {
+            throw new IllegalStateException("command=" + command + " returned exitCode=" + exitCode);
         }
     }
 
@@ -176,7 +210,7 @@ class UpgradeTest {
                 return true;
             } catch (TransactionCanceledException _) {
                 return false;
-            } catch (TransactionInProgressException _) {
+            } catch (TransactionInProgressException | InternalServerErrorException _) {
                 // Recovery has yet to decide the token.
             }
         }

@@ -399,7 +399,7 @@ class LargeItemTest {
                 database.readItems(ids.stream().map(this::encodeKey).toList(), allowSubset, answer));
     }
 
-    /** Repeats the call while it is throttled or in progress. */
+    /** Repeats the call while it is throttled, in progress or has an unknown outcome. */
     private Result callDatabase(BiConsumer<Database, Consumer<Result>> call) {
         return scenario.cluster.awaitResult(
                 () -> "no final result",
@@ -407,6 +407,7 @@ class LargeItemTest {
                         selectSite(SITE_A),
                         (loop, answer) -> call.accept(loop.getNodeLoop().getDatabase(), answer),
                         result -> !(result instanceof Result.InProgress
+                                || result instanceof Result.Unknown
                                 || (result instanceof Result.Refused(var _, Refusal refusal)
                                         && refusal != null
                                         && refusal.getEffect() == Refusal.Effect.THROTTLE_WITH_HINT)),
