@@ -3,6 +3,7 @@ package wold.node;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.Position;
@@ -30,7 +31,11 @@ public record PartialTransaction(
 
     /** Returns nothing if the surviving records prove that all or none of {@code attempt} applies, as its token reports. */
     static Optional<PartialTransaction> classifyAttempt(
-            Position attempt, @Nullable Begin begin, SortedMap<Integer, Vote> votesByShard, LostEntries lostEntries) {
+            Position attempt,
+            @Nullable Begin begin,
+            SortedMap<Integer, Vote> votesByShard,
+            LostEntries lostEntries,
+            Predicate<Position> precedesEarlierReset) {
         boolean hasInstalledVote =
                 votesByShard.values().stream().anyMatch(vote -> vote.resolution() == Resolution.INSTALLED);
         if (begin == null) {
@@ -42,7 +47,12 @@ public record PartialTransaction(
         }
         if (begin.decided()) {
             List<Part> parts = begin.voteIds().stream()
-                    .map(id -> createCommittedPart(id, votesByShard.get(id.shard()), begin.ended(), lostEntries))
+                    .map(id -> createCommittedPart(
+                            id,
+                            votesByShard.get(id.shard()),
+                            begin.ended(),
+                            lostEntries,
+                            precedesEarlierReset.test(id)))
                     .toList();
             return parts.stream().allMatch(part -> part.status == Status.APPLIED)
                     ? Optional.empty()
@@ -63,7 +73,15 @@ public record PartialTransaction(
     }
 
     private static Part createCommittedPart(
-            Position voteId, @Nullable Vote vote, boolean isEnded, LostEntries lostEntries) {
+            Position voteId,
+            @Nullable Vote vote,
+            boolean isEnded,
+            LostEntries lostEntries,
+            boolean precedesEarlierReset) {
+        if (vote == null && precedesEarlierReset) {
+            // That reset may have lost the vote, and its log end is no longer known.
+            return new Part(voteId.shard(), Status.UNKNOWN, List.of());
+        }
         boolean isOrphan =
                 isEnded && vote != null && vote.id().equals(voteId) && vote.resolution() == Resolution.PENDING;
         return new Part(

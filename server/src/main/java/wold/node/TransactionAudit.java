@@ -14,6 +14,7 @@ import java.util.stream.Gatherers;
 import wold.node.ReplicaInventory.Replica;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.ResetOrder;
+import wold.runtime.Generations;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.Position;
 import wold.transaction.replica.AttemptRecords;
@@ -83,10 +84,19 @@ public final class TransactionAudit {
         return new Report(
                 votesByAttempt.entrySet().stream()
                         .flatMap(entry -> PartialTransaction.classifyAttempt(
-                                entry.getKey(), beginsByAttempt.get(entry.getKey()), entry.getValue(), lostEntries)
+                                entry.getKey(),
+                                beginsByAttempt.get(entry.getKey()),
+                                entry.getValue(),
+                                lostEntries,
+                                this::precedesEarlierReset)
                                 .stream())
                         .toList(),
                 isTruncated);
+    }
+
+    private boolean precedesEarlierReset(Position entry) {
+        Replica replica = replicasByShard.get(entry.shard());
+        return replica != null && Generations.isLaterGeneration(replica.lastTerm(), entry.term());
     }
 
     private void scanReplicas(Set<Position> attempts) {

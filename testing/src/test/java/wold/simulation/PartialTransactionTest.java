@@ -10,6 +10,8 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.node.PartialTransaction;
@@ -39,19 +41,7 @@ class PartialTransactionTest {
     })
     void reportsATransactionOnlyIfItRemainsPartlyApplied(
             String laggingShards, String faultPoint, boolean isExpectedPartial) {
-        List<String> keys = List.of(scenario.createKey(NEIGHBOR_SHARD), scenario.createKey(REMOTE_SHARD));
-        List<String> shards = List.of(laggingShards.split(" "));
-        scenario.sendUntilFault(
-                SITE_A,
-                scenario.createTransaction(keys.toArray(String[]::new)),
-                faultPoint,
-                _ -> cluster.network.addFilter((_, target, type, address) -> target.site == SITE_C
-                                && Scenario.isRaftMessage(type)
-                                && shards.contains(String.valueOf(address))
-                        ? MessageFilter.DROP
-                        : MessageFilter.PASS));
-        scenario.scheduler.runFor(SECOND);
-        loseDisks();
+        List<String> keys = loseEntries(laggingShards, faultPoint);
 
         ResetPlan plan = driver.createPlan();
         TransactionAudit.Report report = driver.auditTransactions(plan);
@@ -70,6 +60,43 @@ class PartialTransactionTest {
                     .flatExtracting(PartialTransaction.Part::items)
                     .contains(HexFormat.of().formatHex(scenario.client.model.getEncodedKey(keys.getLast())));
         }
+    }
+
+    @Test
+    void reportsNoVoteAsAppliedThatAnInterruptedRecoveryLost() {
+        List<String> keys = loseEntries("1 2", "coordinator.afterBeginAppended");
+        ResetPlan firstPlan = driver.createPlan();
+        driver.executePlan(firstPlan.selectShards(Set.of(firstPlan.metadataShard(), NEIGHBOR_SHARD)));
+        scenario.scheduler.runFor(10 * SECOND);
+
+        ResetPlan secondPlan = driver.createPlan();
+        TransactionAudit.Report report = driver.auditTransactions(secondPlan);
+        driver.executePlan(secondPlan);
+        scenario.scheduler.runFor(10 * SECOND);
+
+        assertThat(keys).map(this::readStatus).containsOnly(Status.NOT_APPLIED);
+        assertThat(report.transactions())
+                .flatExtracting(PartialTransaction::parts)
+                .map(PartialTransaction.Part::status)
+                .containsExactly(Status.UNKNOWN, Status.NOT_APPLIED);
+    }
+
+    /** Returns the transaction's keys. */
+    private List<String> loseEntries(String laggingShards, String faultPoint) {
+        List<String> keys = List.of(scenario.createKey(NEIGHBOR_SHARD), scenario.createKey(REMOTE_SHARD));
+        List<String> shards = List.of(laggingShards.split(" "));
+        scenario.sendUntilFault(
+                SITE_A,
+                scenario.createTransaction(keys.toArray(String[]::new)),
+                faultPoint,
+                _ -> cluster.network.addFilter((_, target, type, address) -> target.site == SITE_C
+                                && Scenario.isRaftMessage(type)
+                                && shards.contains(String.valueOf(address))
+                        ? MessageFilter.DROP
+                        : MessageFilter.PASS));
+        scenario.scheduler.runFor(SECOND);
+        loseDisks();
+        return keys;
     }
 
     private void loseDisks() {
