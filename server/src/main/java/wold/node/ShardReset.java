@@ -52,7 +52,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                     0);
             return raft.resetShard(
                     order,
-                    requesterKey.computeIdHash(),
+                    List.of(requesterKey.computeIdHash()),
                     Set.of(),
                     List.of(
                             encodeCommand(new Command.FenceMap(map.version())),
@@ -72,7 +72,9 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         byte[] changes = ItemChange.encodeAll(List.of(MetadataClient.createReplacement(newMap)), new ByteWriter(0));
         return raft.resetShard(
                 order,
-                requesterKey.computeIdHash(),
+                newMap.accessKeys().values().stream()
+                        .map(AccessKey::computeIdHash)
+                        .toList(),
                 mapReset.findRemovedIds(map.topology()),
                 List.of(encodeCommand(new Command.Write(changes))));
     }

@@ -101,7 +101,7 @@ public final class Lifecycle {
     }
 
     /** See {@link RaftHost#resetShard}. */
-    ResetResult resetReplica(ResetOrder order, long keyHash, Set<Integer> removedIds, List<byte[]> commands) {
+    ResetResult resetReplica(ResetOrder order, List<Long> keyHashes, Set<Integer> removedIds, List<byte[]> commands) {
         long firstTerm = Generations.getFirstTerm(order.generation());
         boolean isSource = order.sourceId() == loop.nodeId;
         if (group.isRemoved()) {
@@ -114,7 +114,7 @@ public final class Lifecycle {
             return ResetResult.PENDING;
         }
         if (group.getTerm() < firstTerm && (isSource || group.log.getLastIndex() > 0)) {
-            ResetResult objection = pollResetObjection(order, keyHash, removedIds);
+            ResetResult objection = pollResetObjection(order, keyHashes, removedIds);
             if (objection != null) {
                 return objection;
             }
@@ -155,9 +155,9 @@ public final class Lifecycle {
         }
     }
 
-    private @Nullable ResetResult pollResetObjection(ResetOrder order, long keyHash, Set<Integer> removedIds) {
-        if (resetCheck == null || !resetCheck.isValidFor(order, keyHash)) {
-            resetCheck = new ResetCheck(group, order, keyHash);
+    private @Nullable ResetResult pollResetObjection(ResetOrder order, List<Long> keyHashes, Set<Integer> removedIds) {
+        if (resetCheck == null || !resetCheck.isValidFor(order, keyHashes)) {
+            resetCheck = new ResetCheck(group, order, keyHashes);
         }
         ResetResult objection = resetCheck.pollObjection(removedIds);
         if (objection != ResetResult.PENDING && objection != ResetResult.MEMBER_UNREACHABLE) {

@@ -1,5 +1,6 @@
 package wold.raft;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.raft.log.DiskEpoch;
 import wold.raft.replication.Leader;
@@ -32,8 +33,8 @@ final class MessageDispatcher {
                 answerTermQuery(group, senderId, nonce);
             }
             case RaftMessage.EpochNotice(long term, var diskEpochs) -> group.diskFence.observeEpochs(term, diskEpochs);
-            case RaftMessage.ResetQuery(long nonce, long keyHash) ->
-                group.sendMessage(senderId, ResetCheck.createReply(group, nonce, keyHash));
+            case RaftMessage.ResetQuery(long nonce, List<Long> keyHashes) ->
+                group.sendMessage(senderId, ResetCheck.createReply(group, nonce, keyHashes));
             case RaftMessage.ResetReply reply -> group.lifecycle.handleResetReply(senderId, reply);
             case RaftMessage.Removal removal -> group.lifecycle.handleRemoval(removal);
             case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);

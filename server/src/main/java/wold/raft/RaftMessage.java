@@ -1,6 +1,8 @@
 package wold.raft;
 
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import wold.raft.log.Configuration;
 import wold.raft.log.DiskEpoch;
 import wold.raft.replication.Follower;
@@ -302,7 +304,7 @@ public sealed interface RaftMessage {
     }
 
     /** See {@link ResetCheck}. A node answers it for an obsolete or missing replica too. */
-    record ResetQuery(long nonce, long keyHash) implements RaftMessage {
+    record ResetQuery(long nonce, List<Long> keyHashes) implements RaftMessage {
         @Override
         public int getType() {
             return RESET_QUERY;
@@ -310,7 +312,8 @@ public sealed interface RaftMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeLong(nonce).writeLong(keyHash);
+            writer.writeLong(nonce).writeVarint(keyHashes.size());
+            keyHashes.forEach(writer::writeLong);
         }
     }
 
@@ -383,7 +386,12 @@ public sealed interface RaftMessage {
                         body.readVarint());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
             case EPOCH_NOTICE -> new EpochNotice(body.readVarlong(), DiskEpoch.readEpochs(body));
-            case RESET_QUERY -> new ResetQuery(body.readLong(), body.readLong());
+            case RESET_QUERY ->
+                new ResetQuery(
+                        body.readLong(),
+                        IntStream.range(0, body.readCount())
+                                .mapToObj(_ -> body.readLong())
+                                .toList());
             case RESET_REPLY ->
                 new ResetReply(
                         body.readLong(),

@@ -21,7 +21,7 @@ final class ResetCheck {
     private final RaftLoop loop;
     private final RaftGroup group;
     private final ResetOrder order;
-    private final long keyHash;
+    private final List<Long> keyHashes;
     private final long nonce;
     private final long expiryNanos;
     private final Map<Integer, ResetReply> repliesByNodeId = new TreeMap<>();
@@ -31,17 +31,17 @@ final class ResetCheck {
 
     private final Map<Integer, Long> revocationVersionByNodeId = new TreeMap<>();
 
-    ResetCheck(RaftGroup group, ResetOrder order, long keyHash) {
+    ResetCheck(RaftGroup group, ResetOrder order, List<Long> keyHashes) {
         this.loop = group.loop;
         this.group = group;
         this.order = order;
-        this.keyHash = keyHash;
+        this.keyHashes = keyHashes;
         this.nonce = loop.context.random().nextLong();
         this.witnessNonce = ~nonce;
         this.expiryNanos = loop.context.clock().getNanos() + loop.settings.electionTimeoutNanos();
     }
 
-    static ResetReply createReply(RaftGroup group, long nonce, long keyHash) {
+    static ResetReply createReply(RaftGroup group, long nonce, List<Long> keyHashes) {
         return new ResetReply(
                 nonce,
                 group.getHighestKnownTerm(),
@@ -50,13 +50,16 @@ final class ResetCheck {
                 group.storage.getHardState().isIncomplete() || group.isObsolete(),
                 group.getNewestKnownConfiguration(),
                 group.loop.placement.getVersion(),
-                group.loop.witness.getRevocationVersion(keyHash));
+                keyHashes.stream()
+                        .mapToLong(group.loop.witness::getRevocationVersion)
+                        .max()
+                        .orElse(0));
     }
 
     /** The source's replies expire, because a lost disk can return. */
-    boolean isValidFor(ResetOrder otherOrder, long otherKeyHash) {
+    boolean isValidFor(ResetOrder otherOrder, List<Long> otherKeyHashes) {
         return order.equals(otherOrder)
-                && keyHash == otherKeyHash
+                && keyHashes.equals(otherKeyHashes)
                 && (order.sourceId() != loop.nodeId || loop.context.clock().getNanos() - expiryNanos < 0);
     }
 
@@ -83,7 +86,7 @@ final class ResetCheck {
     }
 
     private @Nullable ResetResult pollMembers(Set<Integer> removedIds) {
-        handleReply(loop.nodeId, createReply(group, nonce, keyHash));
+        handleReply(loop.nodeId, createReply(group, nonce, keyHashes));
         Configuration newest = repliesByNodeId.values().stream()
                 .map(ResetReply::configuration)
                 .reduce((first, second) -> second.isNewerThan(first) ? second : first)
@@ -139,7 +142,7 @@ final class ResetCheck {
     }
 
     private ResetResult sendQueries(Collection<Integer> nodeIds, long queryNonce) {
-        nodeIds.forEach(nodeId -> group.sendMessage(nodeId, new RaftMessage.ResetQuery(queryNonce, keyHash)));
+        nodeIds.forEach(nodeId -> group.sendMessage(nodeId, new RaftMessage.ResetQuery(queryNonce, keyHashes)));
         return nodeIds.stream().anyMatch(loop.peerStatus::isSuspected)
                 ? ResetResult.MEMBER_UNREACHABLE
                 : ResetResult.PENDING;

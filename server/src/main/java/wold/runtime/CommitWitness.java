@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ public final class CommitWitness {
     private final long[] indexes;
     private final ConversionHistory[] histories;
     private final SequencedMap<Long, Long> revocationVersionsByKeyHash = new LinkedHashMap<>();
+    private final Semaphore revocationSignal = new Semaphore(0);
     private Conversion conversion = new Conversion(0, 0, new byte[0]);
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
@@ -104,6 +107,16 @@ public final class CommitWitness {
         if (revocationVersionsByKeyHash.size() > MAX_REVOCATIONS) {
             revocationVersionsByKeyHash.pollFirstEntry();
         }
+        revocationSignal.release();
+    }
+
+    /** Returns whether a revocation was recorded since the previous call, and waits up to {@code timeoutNanos} for one. */
+    public boolean waitForRevocation(long timeoutNanos) throws InterruptedException {
+        if (!revocationSignal.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS)) {
+            return false;
+        }
+        revocationSignal.drainPermits();
+        return true;
     }
 
     /** Returns 0 if no revocation of the key is recorded. */

@@ -369,7 +369,8 @@ class LostDisksTest {
 
     private void assertRefusal(int nodeId, ResetOrder order, ResetResult expectedResult) {
         cluster.runUntil(
-                1_000, () -> cluster.getNode(nodeId).host.resetShard(order, 0, Set.of(), List.of()) == expectedResult);
+                1_000,
+                () -> cluster.getNode(nodeId).host.resetShard(order, List.of(), Set.of(), List.of()) == expectedResult);
     }
 
     private void resetShard(int generation, int sourceId) {
@@ -387,7 +388,8 @@ class LostDisksTest {
     }
 
     private void applyOrder(TestNode node, ResetOrder order) {
-        cluster.runUntil(1_000, () -> node.host.resetShard(order, 0, Set.of(), List.of()) == ResetResult.APPLIED);
+        cluster.runUntil(
+                1_000, () -> node.host.resetShard(order, List.of(), Set.of(), List.of()) == ResetResult.APPLIED);
     }
 
     private void commitWithout(int... stoppedNodeIds) {

@@ -104,6 +104,19 @@ class LostHistoryTest {
     }
 
     @Test
+    void refusesToKeepAKeyWhoseRevocationIsWitnessed() {
+        addKey();
+        loseHistory(this::revokeKey, 0, 1);
+        SimulatedMachine source = cluster.listSite(SITE_C).get(1);
+        var reset = new ShardReset(
+                source.getProcess().getNode().getMap().accessKeys().get("simulation"),
+                MapReset.DEFAULT.withKeptKeyIds(List.of(KEY.id())));
+        assertThat(driver.sendOrders(
+                        source, List.of(driver.createPlan().orders().getLast()), reset))
+                .containsExactly(ResetResult.REVOCATION_WITNESSED);
+    }
+
+    @Test
     void refusesTheOrdersOfAKeyWhoseRevocationOnlyNodesWithoutAMetadataReplicaWitnessed() {
         addKey();
         loseHistory(

@@ -11,7 +11,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.node.StartupException;
@@ -61,16 +60,24 @@ final class WitnessFile {
     }
 
     private void writePeriodically() {
-        for (long intervalCount = 0; ; intervalCount++) {
-            LockSupport.parkNanos(WRITE_INTERVAL_NANOS);
-            boolean isSyncDue = intervalCount % INTERVALS_PER_SYNC == 0;
-            try {
-                writeChanges(isSyncDue);
-            } catch (IOException exception) {
-                // The stored positions stay valid lower bounds, so the node can continue.
-                if (isSyncDue) {
-                    LOG.warn("cannot write the witness file {}: {}", path, exception.toString());
-                }
+        try {
+            for (long intervalCount = 0; ; intervalCount++) {
+                writeAfterInterval(WRITE_INTERVAL_NANOS, intervalCount % INTERVALS_PER_SYNC == 0);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A revocation ends the interval, and is synced. */
+    void writeAfterInterval(long intervalNanos, boolean isSyncDue) throws InterruptedException {
+        boolean needsSync = witness.waitForRevocation(intervalNanos) || isSyncDue;
+        try {
+            writeChanges(needsSync);
+        } catch (IOException exception) {
+            // The stored positions stay valid lower bounds, so the node can continue.
+            if (needsSync) {
+                LOG.warn("cannot write the witness file {}: {}", path, exception.toString());
             }
         }
     }

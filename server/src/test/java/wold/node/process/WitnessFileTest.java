@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.CommitWitness;
 
@@ -45,6 +46,17 @@ class WitnessFileTest {
             var _ = new WitnessFile(path, format2Path, 1);
             assertThat(readIndex(path)).isEqualTo(7);
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void storesARevocationBeforeTheIntervalEnds(@TempDir Path directory) throws Exception {
+        Path path = directory.resolve("node.witness");
+        var file = new WitnessFile(path, directory.resolve("format2.witness"), 1);
+        file.witness.recordRevocation(5, 7);
+        file.writeAfterInterval(Long.MAX_VALUE, false);
+        assertThat(CommitWitness.decodeRecords(1, Files.readAllBytes(path)).getRevocationVersion(5))
+                .isEqualTo(7);
     }
 
     private static long readIndex(Path path) throws IOException {
