@@ -70,3 +70,11 @@ would apply twice. A `Decision` that its coordinator still retains completes the
 **Cost.** A second sync per log frame, which doubles the log's disk operations. At up to 2,000 transactions per second, on four cores of a busy machine,
 a frame took a mean of 0.9 and 1.0 ms in two runs without it, and 1.7 and 1.0 ms with it. The peak was not measured.
 A recovery takes up to 11 minutes longer, and one of the metadata group revokes every key that is not named.
+
+## The report of a repeated `cluster recover`
+
+**Found by** a model tester, by reading. After an interruption, the second plan lacks the shards that were reset, so their lost votes counted as `APPLIED`.
+
+**Fix.** A missing vote from an earlier generation of its shard is `UNKNOWN`. `PartialTransactionTest.reportsNoVoteAsAppliedThatAnInterruptedRecoveryLost` failed before.
+
+**Cost.** Such a vote is also `UNKNOWN` if it was installed. The first run's report has its status.

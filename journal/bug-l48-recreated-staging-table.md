@@ -14,3 +14,12 @@ batch went to that table. A resume that finds another id starts again with a new
 The script passes, as a copy with `--skip-token-wait`.
 
 **Cost.** One scan of each table, which counts against `--max-mib-per-second`.
+
+## A recovery after the count
+
+**Found by** the model tester of the fix: `recovery_after_count_publishes_incomplete_table`. `cluster recover` removed items that had been counted, and the restore published the rest.
+
+**Fix.** The restore reads the nodes' highest generation before the count, and fails if it is higher before the publication, or after it. In the second case the tables
+exist, as after a recovery that follows a restore, and the message says to delete them. The script passes, and `RestoreInterruptionTest.failsIfARecoveryFollowsTheStartOfTheCount` failed before.
+
+**Cost.** Three requests to every node, each of which waits 8 s for a silent one.

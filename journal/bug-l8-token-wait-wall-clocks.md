@@ -47,12 +47,25 @@ and `nested_restore_rejects_applied_write` accept status 500 where they expected
 that import an export from AWS pass `--skip-token-wait`.
 
 **Cost.** After `--skip-token-wait`, the resend of a reverted write no longer repairs the table, and some writes that the table has get 500 too.
-`DescribeTransaction` and `CancelTransaction` read the cluster map before they report a commit. So does a resend whose table is missing, which now gets 503 if that read
+`DescribeTransaction` and `CancelTransaction` read the cluster map before they report a commit, while a staging table exists. So does a resend whose table is missing, which now gets 503 if that read
 fails. The map grows by about 20 bytes for each of up to 1,024 names.
+
+## Gaps of that fix
+
+**Found by** the model tester of the fix, with the two scripts below. Both now pass.
+
+- `commit_status_needs_metadata_group`: each commit's status read the map, and so got 503 while the metadata group was down. The restore now fences the shards once its staging
+  tables exist. A map that a shard accepts then has a staging table or the publication, and only the former needs the read.
+  `RestoredTableResendTest.reportsACommitWithoutTheMetadataGroup` failed before. A fence inside `PublishTables` was rejected on paper: with many shards, the request would be stale before its write.
+- `upgrade_confirms_reverted_transaction`: a table that 0.2.0 deleted has no tombstone, so its reverted transactions were confirmed. An earlier release's map now decodes as one with an
+  evicted tombstone. `TableDeletionsTest.confirmsNoEarlierWriteToATableThatAnEarlierReleaseDeleted` failed before.
+
+**Cost.** One log entry per shard and restore. After any restore in an upgraded cluster, the status of a commit from before the upgrade is 500 until it expires.
 
 ## Still open
 
 - With `--skip-token-wait`, a plain write's retry applies twice if its table has no tombstone: 1,024 other tables were deleted since
-  (`TableDeletionsTest.keepsTheOriginalIdAfterAnyNumberOfDeletions`), or an earlier release deleted it. Identifying plain writes by the table's name would miss the records of earlier releases.
+  (`TableDeletionsTest.keepsTheOriginalIdAfterAnyNumberOfDeletions`), or an earlier release deleted it (`keepsTheOriginalIdOfATableThatAnEarlierReleaseDeleted`).
+  Identifying plain writes by the table's name would miss the records of earlier releases.
 - Release 0.2.0 did not mark restored tables. If it renamed one, and an upgrade, a backup and a restore under the first name in another cluster all follow
-  within the resend window, nothing waits. Waiting would delay every renamed copy of an upgraded table.
+  within the resend window, nothing waits (`UpgradeTest.waitsForTokensBeforeRenamingATableOfAnEarlierRelease`). Waiting would delay every renamed copy of an upgraded table.

@@ -21,3 +21,17 @@ have heard of no map, which is the state of a new cluster.
 **Test.** `LostHistoryTest.refusesTheOrdersOfARevokedKeyThatTheSourceHasCached` fails without the fix.
 
 **Cost.** One read of the map per request.
+
+## Gaps of the second fix
+
+**Found by** the model tester of that fix.
+
+| gap | fix | test |
+| --- | --- | --- |
+| Only the members' witnesses were asked (`witnessed_revocation_is_ignored`) | The source of the metadata order asks every storage node of its map | `LostHistoryTest.refusesTheOrdersOfAKeyWhoseRevocationOnlyNodesWithoutAMetadataReplicaWitnessed` failed before |
+| `--keep-key` revived a key with a witnessed revocation | The query names every key of the new map | `refusesToKeepAKeyWhoseRevocationIsWitnessed` failed before |
+| A kill within 0.5 s lost the record (`check_revoked_recovery`) | A revocation wakes the witness's thread, which syncs it | `WitnessFileTest.storesARevocationBeforeTheIntervalEnds` |
+
+Both scripts pass. The revocation's response does not wait for that sync, so the last gap is narrowed to one write, and not closed.
+
+**Cost.** A reset of the metadata group needs a path from its source to every storage node. Each node syncs its witness once per revoked admin key.
