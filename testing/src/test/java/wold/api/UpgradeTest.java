@@ -210,7 +210,7 @@ class UpgradeTest {
                 return true;
             } catch (TransactionCanceledException _) {
                 return false;
-            } catch (TransactionInProgressException | InternalServerErrorException _) {
+            } catch (TransactionInProgressException | InternalServerErrorException unusedException) {
                 // Recovery has yet to decide the token.
             }
         }
