@@ -53,4 +53,4 @@ in most returns at 5,000/s. The runs at 80% of full load were not repeated.
 **Cost.** Leaders are in two sites for 8 s instead of 2 s when a node without a warm-up returns. An acknowledgement has one more flag.
 
 **Tests.** `RecoveryUnderLoadTest.staysOnTimeWhileTheLeaderSiteReturns` and `ElectionTest.transfersSlowlyToANodeWithoutWarmUpUntilItHasLed` failed without their
-parts of the fix. No test shows the open case, because the simulator has no compiler.
+parts of the fix. `staysOnTimeWhileTheReturningSiteRunsUncompiledCode` is expected to fail. It models the open case as ten times the CPU cost for 5 s.

@@ -8,6 +8,6 @@
 
 **Fix.** It includes the five minutes for which a signature is valid.
 
-**Test.** `LaggingClockTest.keepsACommitUntilNoRepeatedCallCanArrive` fails without the fix.
+**Test.** `LaggingClockTest.keepsACommitUntilNoRepeatedCallCanArrive` fails without the fix. The script passes.
 
 **Cost.** Together with [L49](bug-l49-lagging-client-clock.md), an idempotency item stays for at least 20 minutes.
