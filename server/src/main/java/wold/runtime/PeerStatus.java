@@ -1,5 +1,8 @@
 package wold.runtime;
 
+import java.util.Collection;
+import java.util.List;
+
 /** The failure detector's view of other nodes, per node pair. Any loop may call it, and every call is cheap. */
 public interface PeerStatus {
     /** The node id that stands for no node. Real ids start at 1. */
@@ -16,4 +19,12 @@ public interface PeerStatus {
 
     /** Returns the lowest recent round trip to the node, or 0 if it is not known. */
     long getRoundTripNanos(int nodeId);
+
+    /** {@code offsetMillis} is the wall time in a probe, minus this node's monotonic time at its arrival. */
+    record WallReading(int nodeId, long arrivalNanos, long offsetMillis) {}
+
+    /** Returns the last reading of each node that has sent a probe to this process. */
+    default Collection<WallReading> getWallReadings() {
+        return List.of();
+    }
 }

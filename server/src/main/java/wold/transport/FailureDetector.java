@@ -1,7 +1,10 @@
 package wold.transport;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ final class FailureDetector implements PeerStatus {
     private final ClusterClock clusterClock;
     private final long incarnation;
     private final List<PeerMonitor> monitors = new ArrayList<>();
+    private final Map<Integer, WallReading> wallReadingByNodeId = new ConcurrentHashMap<>();
     /** Copied on write, so that a query takes no lock. */
     private volatile Int2ObjectHashMap<PeerMonitor> monitorByNodeId = new Int2ObjectHashMap<>();
 
@@ -47,6 +51,11 @@ final class FailureDetector implements PeerStatus {
     public boolean isSuspected(int nodeId) {
 
         return isPeer(nodeId) && queryMonitor(nodeId).suspected;
+    }
+
+    @Override
+    public Collection<WallReading> getWallReadings() {
+        return wallReadingByNodeId.values();
     }
 
     @Override
@@ -131,6 +140,9 @@ final class FailureDetector implements PeerStatus {
             throw new DecodingException("unknown transport message type=" + type);
         }
         clusterClock.mergeTime(body);
+        long arrivalNanos = context.clock().getNanos();
+        wallReadingByNodeId.put(
+                senderId, new WallReading(senderId, arrivalNanos, body.readLong() - arrivalNanos / 1_000_000));
         long pingIncarnation = body.readLong();
         long pingNanos = body.readLong();
         if (type == PING) {
@@ -157,7 +169,7 @@ final class FailureDetector implements PeerStatus {
     private ByteWriter beginProbe(int nodeId, int type) {
         ByteWriter writer = outbox.beginMessage(nodeId, 0, type);
         clusterClock.writeTime(writer);
-        return writer;
+        return writer.writeLong(context.clock().getWallMillis());
     }
 
     private boolean isPeer(int nodeId) {

@@ -48,6 +48,11 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
+    public long getOtherSitesWallMillis() {
+        return 0;
+    }
+
+    @Override
     public int getDeletionCount() {
         return 0;
     }

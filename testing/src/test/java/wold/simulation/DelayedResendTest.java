@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.gateway.http.HttpSettings;
 import wold.simulation.RecordingClient.Write;
+import wold.simulation.SimulatedHttpClient.Call;
+import wold.simulation.SimulatedHttpClient.Reply;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
@@ -68,14 +70,63 @@ class DelayedResendTest {
         assertWriteCounts(1);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "L34: a node whose wall clock lags accepts a signature that is older than every record",
-            withExceptions = AssertionError.class)
-    void appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded() {
-        sendFirstWrites(0);
-        sendWrites(1_300, 599, 0);
+    @ParameterizedTest
+    @CsvSource({"0,false", "1,true", "2,true"})
+    void appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded(int site, boolean isClientAhead) {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        var client = new SimulatedHttpClient(scenario.cluster);
+        SimulatedMachine machine =
+                scenario.cluster.listMachines(Scenario.selectSite(site)).getFirst();
+        SimulatedLoop loop = machine.getProcess().loops.getFirst();
+        List<Call> calls = List.of(
+                client.createCall("UpdateItem", UPDATE.formatted("plain")),
+                client.createCall("TransactWriteItems", TRANSACTION));
+        // The client signs with this machine's clock.
+        machine.wallOffsetMillis += isClientAhead ? 300_000 : -300_000;
+        for (Call call : calls) {
+            SimulatedHttpClient.checkSuccess(sendBytes(loop, call, client.encodeRequest(loop, call, 1)), call);
+        }
+        scenario.scheduler.runFor(598 * SECOND);
+        List<byte[]> resends =
+                calls.stream().map(call -> client.encodeRequest(loop, call, 2)).toList();
+        scenario.scheduler.runFor(702 * SECOND);
+        machine.wallOffsetMillis -= 702_000;
+
+        List<Reply> replies =
+                List.of(sendBytes(loop, calls.get(0), resends.get(0)), sendBytes(loop, calls.get(1), resends.get(1)));
+
         assertWriteCounts(1);
+        assertThat(replies).map(Reply::status).containsOnly(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsWritesWhileTheClockOfOneOtherSiteIsAhead(boolean isThirdSiteDown) {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        for (SimulatedMachine machine : scenario.cluster.listMachines(_ -> true)) {
+            if (machine.site == Scenario.SITE_B) {
+                machine.wallOffsetMillis += 3_600_000;
+            } else if (machine.site == Scenario.SITE_C && isThirdSiteDown) {
+                machine.killProcess(100 * SECOND);
+            }
+        }
+        scenario.scheduler.runFor(30 * SECOND);
+        var client = new SimulatedHttpClient(scenario.cluster);
+        SimulatedLoop loop = scenario.cluster
+                .listMachines(Scenario.selectSite(SITE_A))
+                .getFirst()
+                .getProcess()
+                .loops
+                .getFirst();
+        Call call = client.createCall("TransactWriteItems", TRANSACTION);
+        assertThat(sendBytes(loop, call, client.encodeRequest(loop, call, 1)).status())
+                .isEqualTo(200);
+    }
+
+    private Reply sendBytes(SimulatedLoop loop, Call call, byte[] request) {
+        return scenario.cluster.awaitResult(
+                () -> "no reply to call=" + call,
+                callback -> new SimulatedHttpClient(scenario.cluster).sendRequest(loop, call, request, callback));
     }
 
     @Test

@@ -19,6 +19,9 @@ import wold.transaction.client.Database;
 
 /** The operations of the API for authenticated requests, independent of HTTP. One loop uses an instance. */
 public final class Api {
+    /** A record outlasts the last resend's departure by 670 s, and the client's clock may be 300 s ahead. */
+    static final long MAX_WRITE_AGE_SECONDS = 360;
+
     private final ApiContext context;
     private final Map<AsciiString, ApiOperation> operationsByTarget = new HashMap<>();
     private final Set<AsciiString> extensionTargets = new HashSet<>();
@@ -80,6 +83,8 @@ public final class Api {
             request.sendResponse(ApiError.ACCESS_DENIED.toResponse(
                     "The access key %s is not authorized to perform %s, which needs %s rights"
                             .formatted(accessKey.id(), operation.name(), operation.access().requiredRights)));
+        } else if (operation.access() == ApiOperation.Access.WRITE_ITEMS && mayOutliveRecord(request)) {
+            request.sendResponse(Failures.LAGGING_CLOCK);
         } else {
             Response syntaxError = request instanceof AuditedRequest ? AuditedRequest.findSyntaxError(request) : null;
             if (syntaxError == null) {
@@ -88,6 +93,13 @@ public final class Api {
                 request.sendResponse(syntaxError);
             }
         }
+    }
+
+    /** Returns whether the request may be a resend whose ledger record is discarded. Only a lagging node accepts its signature. */
+    private boolean mayOutliveRecord(ApiRequest request) {
+        long signedSeconds = request.getResendContext().signedSeconds();
+        return signedSeconds >= 0
+                && context.catalog().getOtherSitesWallMillis() / 1000 - signedSeconds > MAX_WRITE_AGE_SECONDS;
     }
 
     /** Returns whether the audit log records the requests for {@code target}. */

@@ -38,6 +38,9 @@ public final class Failures {
             Arrays.stream(Refusal.values()).map(Failures::createResponse).toList();
     public static final Response STALE =
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "it may have waited too long in a paused or starting node");
+    static final Response LAGGING_CLOCK =
+            ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "this node's wall clock lags, and X-Amz-Date is over "
+                    + Api.MAX_WRITE_AGE_SECONDS + " s behind the other sites' clocks");
     private static final Response IN_PROGRESS = ApiError.TRANSACTION_IN_PROGRESS.toResponse(
             "The transaction with the given request token is already in progress. Send the same token again");
     private static final Response MAYBE_REVERTED = ApiError.INTERNAL.toResponse(

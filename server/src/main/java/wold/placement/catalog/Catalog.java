@@ -18,6 +18,9 @@ public interface Catalog {
     /** Returns the number of the last table deletion that the cached map has. */
     int getDeletionCount();
 
+    /** Returns a time that the wall clocks of two other sites have passed, by their last readings, or 0 without two readings. */
+    long getOtherSitesWallMillis();
+
     /** Returns the cached map's version. Every later call of a getter sees that version or a newer one. */
     long getVersion();
 

@@ -30,6 +30,7 @@ public final class MapCatalog implements Catalog {
     private final MapCache cache;
     private final MetadataClient metadata;
     private final TableDropper dropper;
+    private final SiteClocks siteClocks;
     private final ControlContext context;
     private final Database database;
     private final CoalescingQueue fenceQueue;
@@ -40,8 +41,9 @@ public final class MapCatalog implements Catalog {
             Database database,
             MetadataClient metadata,
             TableDropper dropper,
+            SiteClocks siteClocks,
             @Nullable Requester requester) {
-        this(context, database, metadata, dropper, createFenceQueue(context, database), requester);
+        this(context, database, metadata, dropper, siteClocks, createFenceQueue(context, database), requester);
     }
 
     private MapCatalog(
@@ -49,6 +51,7 @@ public final class MapCatalog implements Catalog {
             Database database,
             MetadataClient metadata,
             TableDropper dropper,
+            SiteClocks siteClocks,
             CoalescingQueue fenceQueue,
             @Nullable Requester requester) {
         this.fenceQueue = fenceQueue;
@@ -56,13 +59,19 @@ public final class MapCatalog implements Catalog {
         this.database = database;
         this.metadata = metadata;
         this.dropper = dropper;
+        this.siteClocks = siteClocks;
         this.requester = requester;
         cache = context.cache();
     }
 
     @Override
     public Catalog bindRequester(Requester boundRequester) {
-        return new MapCatalog(context, database, metadata, dropper, fenceQueue, boundRequester);
+        return new MapCatalog(context, database, metadata, dropper, siteClocks, fenceQueue, boundRequester);
+    }
+
+    @Override
+    public long getOtherSitesWallMillis() {
+        return siteClocks.getOtherSitesWallMillis();
     }
 
     @Override

@@ -3,6 +3,7 @@ package wold.placement.catalog;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import wold.placement.map.ControlContext;
@@ -10,6 +11,8 @@ import wold.placement.map.ControlMessage.WallTime;
 import wold.placement.map.ControlMessage.WallTimeRequest;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
+import wold.runtime.PeerStatus;
+import wold.runtime.PeerStatus.WallReading;
 
 /** One loop's readings of a wall clock in each site. It polls the other sites only while a table has item expiry. */
 public final class SiteClocks {
@@ -21,9 +24,12 @@ public final class SiteClocks {
 
     private final ControlContext context;
     private final Map<String, Reading> readingBySite = new TreeMap<>();
+    private final PeerStatus peers;
     private long nextPollNanos;
+    private OptionalLong minOffsetMillis = OptionalLong.empty();
 
-    public SiteClocks(ControlContext context) {
+    public SiteClocks(ControlContext context, PeerStatus peers) {
+        this.peers = peers;
         this.context = context;
         nextPollNanos = context.getNanos();
     }
@@ -34,6 +40,7 @@ public final class SiteClocks {
             return;
         }
         nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+        minOffsetMillis = computeMinOffsetMillis();
         if (context.self().gatewayOnly()
                 || context.getMap().tables().values().stream().allMatch(table -> table.timeToLiveAttribute() == null)) {
             return;
@@ -47,6 +54,30 @@ public final class SiteClocks {
                 }
             }
         }
+    }
+
+    /** Uses the newest probe from each other site, however old, and needs two sites. */
+    private OptionalLong computeMinOffsetMillis() {
+        Map<String, WallReading> newestBySite = new TreeMap<>();
+        for (WallReading reading : peers.getWallReadings()) {
+            NodeEntry node = context.getTopology().getNode(reading.nodeId());
+            if (node != null && !node.getSite().equals(context.self().site())) {
+                newestBySite.merge(
+                        node.getSite(),
+                        reading,
+                        (first, second) -> first.arrivalNanos() - second.arrivalNanos() > 0 ? first : second);
+            }
+        }
+        return newestBySite.size() < 2
+                ? OptionalLong.empty()
+                : newestBySite.values().stream()
+                        .mapToLong(WallReading::offsetMillis)
+                        .min();
+    }
+
+    /** See {@link Catalog#getOtherSitesWallMillis}. */
+    long getOtherSitesWallMillis() {
+        return minOffsetMillis.isPresent() ? context.getNanos() / 1_000_000 + minOffsetMillis.getAsLong() : 0;
     }
 
     public void handleRequest(int senderId, WallTimeRequest request) {
