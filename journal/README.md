@@ -244,6 +244,11 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H56](bug-h56-obsolete-disk-epochs.md): A disk from before a recovery stopped the recovered shards.
 - [H57](bug-h57-unfinished-recovery.md): `cluster recover` reported success before it had finished.
 - [H59](bug-h59-forgotten-deletions.md): A full follower never got the deletions that would have freed its disk.
+- [H65](bug-h65-full-follower-keeps-outcomes.md): A full follower never freed expired outcomes.
+- [H66](bug-h66-ledger-index-keeps-peak-size.md): A ledger's index kept its peak size.
+- [H67](bug-h67-snapshots-copy-write-buffers.md): Snapshots copied write buffers to the heap without a limit.
+- [H68](bug-h68-full-marker-directory.md): A full marker directory stopped a start with `InternalError`.
+- [H69](bug-h69-deleted-large-items.md): Deleting large items freed no space beside small items.
 
 ### Tests
 

@@ -20,3 +20,7 @@ the old growth failed depended on the sizes of the socket reads, and `ExpandingR
 
 **Cost.** JSON beyond 512 KB is generated twice, formerly beyond 3 MB, because the headers need its length and checksum. The first pass
 still runs in one loop iteration: `stress/h7_control_character_reads` (H7) still stalled a loop for 848 ms. The rate was not measured.
+
+**Refuted lead.** A review suspected that a body over 8 MB can never fit at `memory_mib = 512`, and is throttled forever. It is charged 28 of 28.8 MiB.
+An idle real node accepted all 15 such requests, of up to 16 MiB. Beside 64 or 600 clients with small writes it accepted 21 of 30, and throttled the others.
+A retry can succeed, so throttling is the right answer, and nothing was changed.

@@ -7,6 +7,8 @@
 **Fix.** The unit passes `$WOLD_SERVER_OPTIONS`. The manual sets it with `systemctl set-environment` for one restart. No reboot preserves that, even if
 the operator forgets to unset it.
 
-**Test.** None. The procedure was not run, because the test machine does not run systemd.
+**Test.** `SystemdUnitTest` runs the unit's `ExecStart` through the launcher, on a node without its marker while a site is down. The node waits without the
+manual's variable, and forms a majority with it. The test fails if the unit lacks the variable. `sh` expands the line, because the test machine does not
+run systemd, so `systemctl set-environment` itself was not run.
 
 **Cost.** None.

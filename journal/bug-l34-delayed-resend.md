@@ -1,6 +1,6 @@
 # L34: a resend within ten minutes applied twice if the node read it late
 
-**Found by** the model tester for the core (`core/delayed_resend_applies_twice`). **Fixed, except where a resend is identical to a reuse.**
+**Found by** the model tester for the core (`core/delayed_resend_applies_twice`). **Fixed, except where a resend is identical to a reuse, or a lagging node cannot compare its clock.**
 
 | trigger | cause | state |
 | --- | --- | --- |
@@ -21,9 +21,18 @@ Records of earlier releases have no date, and answer every client for both perio
 
 **What no node can decide.** Host A sends a token at 0 s with the date 0. In one execution host B, whose clock is 100 s ahead, resends it at 599 s,
 and a proxy holds that for 100 s. In the other, A reuses the token at 699 s through that proxy. The node gets the same bytes at the same time, and
-must replay the first and apply the second. Likewise, once a record is discarded, its resend is identical to a new token from a client whose clock
-lags as much as the node's. Refusing both by another node's clock was rejected on paper: one wrong clock would then stop correct clients' writes, or
-every loop would have to poll two sites. `appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded` is expected to fail.
+must replay the first and apply the second.
+
+**A lagging node.** Once a record is discarded, its resend is identical to a new token from a client whose clock lags as much as the node's. The node now
+refuses both with 503: probes carry their sender's wall time, and a write may be dated at most 360 s before both other sites' clocks. One wrong clock
+therefore stops no correct client, and a lost site's last reading stays in use. The case remains while a node has had no probe from one site since its
+start, for about a second after a suspension, or if a second site's clock lags too. A refusal by one reading was rejected, since one wrong clock
+would then stop correct clients during a site outage. The first attempt polled the clocks from every loop. At 10 s that exceeded the control traffic bound of
+`LargeClusterTest`, and at 30 s its messages changed the schedules of five seeded tests, which then failed.
+
+`appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded` had no lagging clock and bypassed the signature check. It now sends signed requests to a
+node whose clock is set back, with the same delay, and applied them twice without the fix. `acceptsWritesWhileTheClockOfOneOtherSiteIsAhead` covers the
+availability. Both are simulated; no real node's clock was changed.
 
 **After a restore.** A delayed resend could outlast the wait of 11 minutes, and apply again in the new cluster. A restored table first refused writes that were dated before its publication,
 but that depended on two wall clocks. The [wait](bug-l8-token-wait-wall-clocks.md#the-wait) now covers the delay.
@@ -41,4 +50,5 @@ No stored format changes. `replaysACommitToADelayedResendAfterALateCancellation`
 **Scripts.** `clients/delayed_resend_applies_twice` and `core/delayed_resend_applies_twice` pass.
 
 **Cost.** A token takes 64 bytes for 1,270 s, instead of 56 bytes for 615 s in 0.2.0: 2.4 times the memory. Returned items occupy their disk budget twice as
-long, and a full ledger throttles twice as long.
+long, and a full ledger throttles twice as long. A client whose clock lags two sites by over six minutes cannot write at the third, also if its SDK has
+adopted that node's clock. A probe has 8 more bytes.
