@@ -35,7 +35,7 @@ Pausing alone would have kept a follower full, since it would never receive a ta
 snapshot once half of its reserve is used. A run on real nodes filled one follower, started it with no free byte, deleted the table, stopped the leaders'
 site, and damaged the follower's full disk. Its first run failed, because only a start wrote the startup reserve again; the second passed.
 
-The simulator's `Space.LOW` now reports seven eighths of the reserve as free instead of 0, because the share matters. `EXHAUSTED` still reports 0.
+The free space that the simulator's `Space.LOW` reports is a parameter, 0 by default, because its share of the reserve matters.
 
 **Cost.** A full follower falls behind at once, and not after 512 MiB, so a site's failure then waits for its catch-up. While a paused follower lacks deletions and
 half of its reserve, each shard tries a snapshot every 30 s. Each node has 8 MiB less space.
@@ -64,3 +64,19 @@ On real nodes, a follower with 25 MiB free missed 50 MB of overwrites. All reads
 continued for the 20 minutes of a run, and the sampled node wrote no frame after 195 s. The four original scripts and `paused_follower_stops_reads` pass.
 
 **Cost.** While clock entries are stopped, ledger records do not expire, and a restart of every node sets cluster time back to the last entry, as after an outage of the metadata group.
+
+## Regression: a queued backlog became a snapshot
+
+**Found by** a model tester (replication): `queued_backlog_becomes_snapshot`. A follower with 100 MiB free missed 50 MB, another site failed, and the link had 16 Mbit/s.
+Three of eight shards never caught up, and their reads timed out.
+
+**Cause.** The leader took 10 s without progress for a dropped backlog, although the shard only waited for the shared window. The snapshot did not fit, and its start
+discarded the log that did.
+
+**Fix.** A follower answers a dropped append with `BacklogRefusal`, and only that message starts such a snapshot. The leader retains a complete backlog during any
+snapshot, including one for missed deletions, and returns to the log if the snapshot fails.
+
+**Tests,** both seen failing without the fix: `SlowLinkTest.sendsNoSnapshotWhileTheBacklogOfAFullFollowerIsQueued` and `BacklogRefusalTest`. The script passed in
+2 of 2 runs, without a snapshot. `paused_follower_stops_reads` and the run with 25 MiB free still pass.
+
+**Cost.** One small message per dropped append. The other members keep the backlog until the snapshot is installed, within the usual limits of the spilled log.

@@ -51,6 +51,12 @@ final class MessageDispatcher {
                     member.handleRejection(rejection);
                 }
             }
+            case RaftMessage.BacklogRefusal(long term) -> {
+                Progress member = findMember(group, senderId, term);
+                if (member != null) {
+                    member.handleBacklogRefusal();
+                }
+            }
             case RaftMessage.SnapshotReply reply -> {
                 Progress member = findMember(group, senderId, reply.term());
                 if (member != null) {

@@ -36,6 +36,7 @@ public sealed interface RaftMessage {
     int EPOCH_NOTICE = 31;
     int RESET_QUERY = 32;
     int RESET_REPLY = 33;
+    int BACKLOG_REFUSAL = 34;
 
     /** Flag of an acknowledgement: it counts in no quorum. */
     int RECOVERING_FLAG = 1;
@@ -277,6 +278,19 @@ public sealed interface RaftMessage {
         }
     }
 
+    /** The sender has dropped an append, because its disk has no space for the committed entries that it lacks. */
+    record BacklogRefusal(long term) implements RaftMessage {
+        @Override
+        public int getType() {
+            return BACKLOG_REFUSAL;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(term);
+        }
+    }
+
     /** The answer to a request of an earlier term. */
     record TermNotice(long term) implements RaftMessage {
         @Override
@@ -384,6 +398,7 @@ public sealed interface RaftMessage {
                         body.readVarint(),
                         body.readVarint(),
                         body.readVarint());
+            case BACKLOG_REFUSAL -> new BacklogRefusal(body.readVarlong());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
             case EPOCH_NOTICE -> new EpochNotice(body.readVarlong(), DiskEpoch.readEpochs(body));
             case RESET_QUERY ->

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.ByteReader;
+import wold.runtime.LoopStorage.Pressure;
 
 /** The leader's messages to node 3 share one FIFO queue, in which only snapshot chunks and large appends take time. */
 class SlowLinkTest {
@@ -100,6 +101,25 @@ class SlowLinkTest {
                         .allMatch(stateMachine -> stateMachine.commandCount == 10));
 
         assertThat(largeAppendCount).isEqualTo(4 * 10);
+    }
+
+    @Test
+    void sendsNoSnapshotWhileTheBacklogOfAFullFollowerIsQueued() {
+        TestCluster cluster = TestCluster.startCluster(3, 3, 32, RaftSettings.DEFAULT);
+        cluster.getNode(3).storage.reservePercent = 20;
+        cluster.getNode(3).storage.pressure = Pressure.DISK_FULL;
+        cluster.runFor(2_000);
+        cluster.appendCommands(10, RaftSettings.DEFAULT.maxAppendBytes());
+        cluster.runFor(1_000);
+        limitLinkRate(cluster, 80);
+
+        cluster.getNode(2).crash();
+        cluster.runUntil(
+                120_000,
+                () -> cluster.getNode(3).stateMachines.values().stream()
+                        .allMatch(stateMachine -> stateMachine.commandCount == 10));
+
+        assertThat(cluster.getNode(1).host.getStatistics().sentSnapshotCount()).isZero();
     }
 
     private TestCluster startTransfer(int shardCount, int chunkMillis) {

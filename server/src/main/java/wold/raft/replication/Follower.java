@@ -127,6 +127,7 @@ public final class Follower {
         }
         if (backlogBytes > loop.settings.maxAppendBytes() / 2 && !hasSpaceForBacklog(backlogBytes)) {
             // A catch-up can be of any length, and a disk without any space cannot even compact.
+            group.sendMessage(senderId, new RaftMessage.BacklogRefusal(group.getTerm()));
             return;
         }
         long oldLastIndex = log.getLastIndex();

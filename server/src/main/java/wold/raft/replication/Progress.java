@@ -318,7 +318,7 @@ public final class Progress {
             loop.reachFaultPoint("raft.beforeSnapshotSend");
             snapshotSender = new SnapshotSender(group, this);
             loop.snapshots.senders.add(snapshotSender);
-            retainedIndex = snapshotSender.lastIndex;
+            retainEntriesAfterSnapshot();
             stalledIndex = -1;
         }
     }
@@ -326,7 +326,6 @@ public final class Progress {
     /**
      * Pauses a full member that no quorum needs. Deletions through {@code deletionIndex} still reach it, since they free its
      * space: in the log while half of its reserve is left, and then in a snapshot, whose size the receiver limits.
-     * A member without space for its backlog is offered a snapshot too, which can be smaller.
      */
     void limitDiskUse(boolean isNeeded, long deletionIndex) {
         boolean lacksDeletions = matchIndex < deletionIndex;
@@ -335,12 +334,29 @@ public final class Progress {
         if (isPaused || !isReserveLow() || matchIndex >= leader.getWrittenIndex()) {
             progressNanos = loop.nowNanos;
         }
-        boolean isDroppingBacklog = loop.nowNanos - progressNanos > SnapshotSender.getTimeoutNanos(loop.settings);
         if (isPaused != wasPaused && snapshotSender == null) {
             sendProbe();
-        } else if ((isPaused ? lacksDeletions && mode == Mode.PROBING : isDroppingBacklog && mode != Mode.SNAPSHOT)
-                && isReachable()
-                && loop.nowNanos >= nextSnapshotNanos) {
+        } else if (isPaused && lacksDeletions && mode == Mode.PROBING && isReachable()) {
+            offerSnapshot();
+        }
+    }
+
+    /** A snapshot can be smaller than the backlog. The member first has time to free space by a checkpoint. */
+    public void handleBacklogRefusal() {
+        if (mode != Mode.SNAPSHOT && loop.nowNanos - progressNanos > SnapshotSender.getTimeoutNanos(loop.settings)) {
+            offerSnapshot();
+        }
+    }
+
+    /** A complete backlog stays retained too, because it may fit on a disk on which the snapshot does not. */
+    private void retainEntriesAfterSnapshot() {
+        if (snapshotSender != null && retainedIndex < group.spilledLog.getBaseIndex()) {
+            retainedIndex = snapshotSender.lastIndex;
+        }
+    }
+
+    private void offerSnapshot() {
+        if (loop.nowNanos >= nextSnapshotNanos) {
             nextSnapshotNanos = loop.nowNanos + TIMEOUTS_PER_RECLAIMING_SNAPSHOT * loop.settings.electionTimeoutNanos();
             enterMode(Mode.SNAPSHOT, sentIndex);
             loop.snapshots.waitingMembers.add(this);
@@ -349,6 +365,7 @@ public final class Progress {
 
     void checkTimeouts() {
         peer.recordUse();
+        retainEntriesAfterSnapshot();
         streamEntries();
         long heartbeatNanos = loop.settings.heartbeatNanos();
         if (snapshotSender != null && !snapshotSender.hasTimedOut()) {
