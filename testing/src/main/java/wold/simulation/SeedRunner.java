@@ -11,10 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.history.Condition;
 import wold.history.Mutation;
-import wold.history.WriteRequest;
 import wold.item.TableDefinition;
 import wold.routing.Topology;
-import wold.transaction.protocol.Result;
 import wold.transaction.support.TransactionStatistics;
 
 /** One seed: a safety phase under random faults, then a liveness phase without them, then the audit. */
@@ -148,14 +146,8 @@ final class SeedRunner {
                 .map(key -> Mutation.createAppend(key, 1, new Condition.Always()))
                 .toList();
         for (int site = 0; site < Topology.SITE_COUNT; site++) {
-            int clientSite = site;
             if (!cluster.listSite(site).isEmpty()) {
-                simulation.repeatUntil(
-                        Result.Committed.class, machine -> machine.site == clientSite, (loop, answer) -> {
-                            long requestId = workload.createRequestId();
-                            var request = new WriteRequest(requestId, "token-" + requestId, mutations);
-                            simulation.client.sendWrite(loop, simulation.client.compileWrite(request, false), answer);
-                        });
+                simulation.commitTransaction(site, mutations, workload::createRequestId);
             }
         }
     }

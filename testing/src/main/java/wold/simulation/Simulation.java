@@ -10,10 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import wold.history.HistoryChecker;
+import wold.history.Mutation;
 import wold.history.Violation;
+import wold.history.WriteRequest;
 import wold.item.ConflictMode;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
@@ -104,6 +107,20 @@ final class Simulation {
         return type.cast(cluster.<Result>awaitResult(
                 () -> "no call returned " + type.getSimpleName(),
                 callback -> cluster.repeatCall(filter, call, type::isInstance, callback)));
+    }
+
+    /** Resends a token until it has an outcome, and takes a new one after a cancellation. One timeout covers all of them. */
+    void commitTransaction(int site, List<Mutation> mutations, LongSupplier requestIds) {
+        long[] requestId = {requestIds.getAsLong()};
+        repeatUntil(Result.Committed.class, machine -> machine.site == site, (loop, answer) -> {
+            var request = new WriteRequest(requestId[0], "token-" + requestId[0], mutations);
+            client.sendWrite(loop, client.compileWrite(request, false), result -> {
+                if (result instanceof Result.Cancelled) {
+                    requestId[0] = requestIds.getAsLong();
+                }
+                answer.accept(result);
+            });
+        });
     }
 
     void waitUntilQuiescent() {
