@@ -163,6 +163,10 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L48](bug-l48-recreated-staging-table.md): A restore published a recreated staging table.
 - [L50](bug-l50-concurrent-table-changes.md): `UpdateTimeToLive` confirmed a change that it had skipped.
 - [L51](bug-l51-write-to-lost-table.md): A write succeeded on a table that a recovery had lost.
+- [L49](bug-l49-lagging-client-clock.md): A Java client with a lagging wall clock applied one key several times.
+- [L52](bug-l52-late-mount.md): A node overwrote a volume that was mounted after its start.
+- [L53](bug-l53-stat-error.md): An I/O error of `stat` made a file count as missing.
+- [L54](bug-l54-delayed-call-outlasts-key.md): A repeated call that was delayed past its key's expiry paid twice.
 
 ### Security
 
@@ -249,6 +253,13 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H67](bug-h67-snapshots-copy-write-buffers.md): Snapshots copied write buffers to the heap without a limit.
 - [H68](bug-h68-full-marker-directory.md): A full marker directory stopped a start with `InternalError`.
 - [H69](bug-h69-deleted-large-items.md): Deleting large items freed no space beside small items.
+- [H58](bug-h58-small-details-exceed-outcome-budget.md): Cancellations with many small items ignored the outcome budget.
+- [H60](bug-h60-ready-before-catch-up.md): `/ready` was 200 on a node that lacked most of its log.
+- [H61](bug-h61-status-without-quorum.md): `cluster status` said that every shard served while every read failed.
+- [H62](bug-h62-certificates-expire-together.md): After hosts were replaced site by site, all certificates expired on one day.
+- [H63](bug-h63-status-after-removal.md): `cluster status` reported a removed node as degraded.
+- [H64](bug-h64-read-overrides.md): `WoldClient.getItem` discarded a request's override configuration.
+- [H70](bug-h70-liveness-check-conflicts.md): The simulator's last writes conflicted with each other.
 
 ### Tests
 

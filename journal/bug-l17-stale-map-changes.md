@@ -50,8 +50,8 @@ until 7 s. In the other, B's clock is right, and it deletes the new table at 7 s
 **Two gaps,** found by the model tester of this fix. A first attempt with a later date passed for a forked client's new call even if the executed attempt was its retry
 (`clock_step_repeats_executed_call`); the map now records which it was. A node that lagged by 40 s took every creation's date for a wrong one
 (`lagging_node_deletes_newer_table`); the date is now trusted for 25 s. Each has a case in `DelayedTableRequestTest` that failed before, and both scripts pass.
-After those 25 s, the node cannot tell its own lag from a creator's lead, and `keepsNewerTableAfterLongNetworkDelayIfTheNodesClockLags` is expected to fail.
-Trusting the date for longer is the failed attempt above. Comparing the other sites' wall clocks was not tried.
+After those 25 s, the node also uses [the other sites' clocks](bug-l34-delayed-resend.md) (`keepsNewerTableAfterLongNetworkDelayIfOneSitesClockLags`, which failed before).
+If two sites lag, that equals a creator's lead, and `keepsNewerTableAfterLongNetworkDelayIfEverySitesClockLags` is expected to fail.
 
 **A regression,** found by the same tester (`noop_table_calls_starve_changes`). Recording 50 refused creations per second starved other changes of the map.
 They are no longer recorded, so a delayed attempt of one can create an empty table after a deletion. `writesNoMapForTheCreationOfAnExistingTable` failed before.

@@ -35,3 +35,6 @@ have heard of no map, which is the state of a new cluster.
 Both scripts pass. The revocation's response does not wait for that sync, so the last gap is narrowed to one write, and not closed.
 
 **Cost.** A reset of the metadata group needs a path from its source to every storage node. Each node syncs its witness once per revoked admin key.
+
+**Open.** A node that was added while the surviving site was down is not asked (`added_node_witness_is_ignored`, by the model tester of these repairs). Only the order names
+such a node, and the holder of a revoked key can omit it, so asking it was rejected on paper.

@@ -107,10 +107,16 @@ class DelayedTableRequestTest {
     }
 
     @Test
+    void keepsNewerTableAfterLongNetworkDelayIfOneSitesClockLags() {
+        scenario.cluster.listSite(Scenario.SITE_A).forEach(machine -> machine.wallOffsetMillis = -120_000);
+        assertNewerTableRemains(40, 0);
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "L17: after 25 s, a lagging node takes the creation's date for a wrong one",
+            value = "L17: after 25 s, lagging sites take the creation's date for a wrong one",
             withExceptions = AssertionError.class)
-    void keepsNewerTableAfterLongNetworkDelayIfTheNodesClockLags() {
+    void keepsNewerTableAfterLongNetworkDelayIfEverySitesClockLags() {
         scenario.cluster.machines.forEach(machine -> machine.wallOffsetMillis = -120_000);
         assertNewerTableRemains(40, 0);
     }

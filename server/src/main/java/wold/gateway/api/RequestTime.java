@@ -7,7 +7,7 @@ import wold.item.TableHistory;
  *
  * @param arrivalMillis in cluster time
  * @param signedSeconds by the client's clock; negative without a signature
- * @param wallMillis by this node's clock
+ * @param wallMillis by this node's clock, or by the other sites' if both are ahead
  */
 record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
     /** The resolution of a date, plus the time in which an undelayed request arrives. */
