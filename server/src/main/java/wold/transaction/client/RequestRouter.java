@@ -175,10 +175,7 @@ public final class RequestRouter {
             pending.outstanding = false;
             return;
         }
-        boolean unsettled = result instanceof Result.Unknown
-                || result instanceof Result.InProgress
-                || result instanceof Result.Refused;
-        if (unsettled && pending.mayHaveStarted && isWrite(pending.request)) {
+        if (isUnsettled(result) && pending.mayHaveStarted && isWrite(pending.request)) {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
             // A leader that has refused the request gets it again only after the resend interval.
             pending.outstanding &= result instanceof Result.Refused;
@@ -214,7 +211,8 @@ public final class RequestRouter {
 
     public void handleNotice(int senderId, Message.Notice notice) {
         PendingRequest pending = findRequest(notice.requestId());
-        if (pending == null || pending.noticeResult != null) {
+        // A refusal concerns one transmission only, which handleReply considers.
+        if (pending == null || pending.noticeResult != null || isUnsettled(notice.result())) {
             return;
         }
         contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
@@ -449,6 +447,12 @@ public final class RequestRouter {
                         && (pending.request instanceof Request.Submit || pending.request instanceof Request.Revoke)
                 ? new Result.InProgress()
                 : new Result.Unknown();
+    }
+
+    private static boolean isUnsettled(Result result) {
+        return result instanceof Result.Unknown
+                || result instanceof Result.InProgress
+                || result instanceof Result.Refused;
     }
 
     private static boolean isWrite(@Nullable Request request) {
