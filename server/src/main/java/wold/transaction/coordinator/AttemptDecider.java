@@ -67,7 +67,13 @@ final class AttemptDecider {
         // The other participants are assumed to have items of this size too, so that an attempt is admitted as a whole.
         int expectedBytes = Math.min(RequestMemory.MAX_TRANSACTION_BYTES, report.itemBytes() * attempt.parts.length);
         boolean needsAdmission = attempt.sumAllowedBytes() == 0 && expectedBytes > 2 * attempt.reservedBytes;
-        if (needsAdmission && attempt.mayTimeOut() && services.admission.checkWriteMemory(expectedBytes) != null) {
+        // The attempt's own charge would otherwise throttle each of its successors too.
+        int reservedBytes = attempt.reservedBytes;
+        attempt.setReservedBytes(services.memory, 0);
+        boolean lacksMemory =
+                needsAdmission && attempt.mayTimeOut() && services.admission.checkWriteMemory(expectedBytes) != null;
+        attempt.setReservedBytes(services.memory, reservedBytes);
+        if (lacksMemory) {
             attempt.isThrottled = true;
             handleTimeout(attempt);
             return;
