@@ -107,8 +107,12 @@ public final class Election {
         }
     }
 
+    /** Waits for a repeated order until the entries are acknowledged, so that the old leader can still report their commit. */
     public void handleTimeoutNow(RaftMessage.TimeoutNow order) {
-        if (order.term() == group.getTerm() && group.follower.getMatchIndex() >= order.lastIndex() && canCampaign()) {
+        if (order.term() == group.getTerm()
+                && group.follower.getMatchIndex() >= order.lastIndex()
+                && group.storage.isSynced()
+                && canCampaign()) {
             startElection();
         }
     }

@@ -1,0 +1,50 @@
+package wold.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.transaction.protocol.Result;
+
+/** A gateway cannot resend a plain write without an id, so the old leader must answer each one that it has started. */
+class PlannedTransferTest {
+    private static final int WRITE_COUNT = 1_000;
+
+    private final Scenario scenario = new Scenario();
+
+    @Test
+    void answersEveryWriteWithoutAnIdDuringAShutdown() {
+        SimulatedMachine leader = scenario.getLeader(Scenario.COORDINATOR_SHARD);
+        scenario.cluster.listSite(Scenario.SITE_B).forEach(machine -> machine.maxDiskLatencyNanos = 10 * MILLISECOND);
+        scenario.cluster.isolateSite(Scenario.SITE_C);
+        scenario.scheduler.scheduleTask(
+                200 * MILLISECOND,
+                () -> leader.getProcess()
+                        .loops
+                        .forEach(loop -> loop.getNodeLoop().getRaft().beginShutdown()));
+        List<Result> results = new ArrayList<>();
+        for (int index = 0; index < WRITE_COUNT; index++) {
+            var operation = scenario.client.model.createOperation(
+                    index,
+                    Mutation.createAppend(scenario.createKey(Scenario.COORDINATOR_SHARD), 1, new Condition.Always()),
+                    false);
+            scenario.cluster.connectClient(
+                    index * MILLISECOND,
+                    Scenario.selectSite(SITE_A),
+                    loop -> loop.getDatabase().writeItem(null, operation, results::add));
+        }
+        scenario.scheduler.runFor(4 * SECOND);
+
+        assertThat(scenario.getLeader(Scenario.COORDINATOR_SHARD)).isNotEqualTo(leader);
+        assertThat(results).hasSize(WRITE_COUNT);
+        assertThat(results)
+                .filteredOn(result -> !(result instanceof Result.Written))
+                .isEmpty();
+    }
+}
