@@ -167,6 +167,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L52](bug-l52-late-mount.md): A node overwrote a volume that was mounted after its start.
 - [L53](bug-l53-stat-error.md): An I/O error of `stat` made a file count as missing.
 - [L54](bug-l54-delayed-call-outlasts-key.md): A repeated call that was delayed past its key's expiry paid twice.
+- [L55](bug-l55-notice-of-a-refusal.md): An applied write was reported as throttled.
 
 ### Security
 
@@ -260,6 +261,10 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H63](bug-h63-status-after-removal.md): `cluster status` reported a removed node as degraded.
 - [H64](bug-h64-read-overrides.md): `WoldClient.getItem` discarded a request's override configuration.
 - [H70](bug-h70-liveness-check-conflicts.md): The simulator's last writes conflicted with each other.
+- [H71](bug-h71-attempt-throttles-itself.md): A transaction was throttled by its own memory, at every resend.
+- [H72](bug-h72-transfer-loses-answers.md): A planned transfer answered applied writes with status 500.
+- [H73](bug-h73-unchanged-updates.md): Table updates that change nothing starve other changes of the map.
+- [H74](bug-h74-port-collision.md): Two temporary clusters could get the same port.
 
 ### Tests
 

@@ -55,3 +55,6 @@ If two sites lag, that equals a creator's lead, and `keepsNewerTableAfterLongNet
 
 **A regression,** found by the same tester (`noop_table_calls_starve_changes`). Recording 50 refused creations per second starved other changes of the map.
 They are no longer recorded, so a delayed attempt of one can create an empty table after a deletion. `writesNoMapForTheCreationOfAnExistingTable` failed before.
+
+That exemption at first covered keys too, so a late attempt recreated a revoked id (`refused_creation_recreates_revoked_key`, by the next model tester).
+`keepsAKeyRevokedAfterACopyOfARefusedCreation` failed before, and the script passes.

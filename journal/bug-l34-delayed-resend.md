@@ -52,3 +52,6 @@ No stored format changes. `replaysACommitToADelayedResendAfterALateCancellation`
 **Cost.** A token takes 64 bytes for 1,270 s, instead of 56 bytes for 615 s in 0.2.0: 2.4 times the memory. Returned items occupy their disk budget twice as
 long, and a full ledger throttles twice as long. A client whose clock lags two sites by over six minutes cannot write at the third, also if its SDK has
 adopted that node's clock. A probe has 8 more bytes.
+
+**A site's clock** was at first that of its last probe, so one wrong clock in each of two sites stopped half of the third's writes (`two_wrong_clocks_stop_healthy_nodes`, by the
+model tester of that check). It is now the lower median. `followsNoMinorityOfASitesClocks` failed before, and the script passes. A stopped site's last readings still count.

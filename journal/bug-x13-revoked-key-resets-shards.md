@@ -38,3 +38,6 @@ Both scripts pass. The revocation's response does not wait for that sync, so the
 
 **Open.** A node that was added while the surviving site was down is not asked (`added_node_witness_is_ignored`, by the model tester of these repairs). Only the order names
 such a node, and the holder of a revoked key can omit it, so asking it was rejected on paper.
+
+That tester also had a valid key refused because its id had been revoked before (`reissued_key_blocks_recovery`). The witness now hashes the secret too.
+`AccessKeyTest` failed before, and the script passes.

@@ -55,7 +55,7 @@ public final class Node implements AutoCloseable {
         cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
         cache.setRevocationListener((key, version) -> {
             if (key.adminRights()) {
-                environment.witness().recordRevocation(key.computeIdHash(), version);
+                environment.witness().recordRevocation(key.computeRevocationHash(), version);
             }
         });
         // The operator of a new node needs its status most when it reaches no peer.

@@ -52,7 +52,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                     0);
             return raft.resetShard(
                     order,
-                    List.of(requesterKey.computeIdHash()),
+                    List.of(requesterKey.computeRevocationHash()),
                     Set.of(),
                     List.of(
                             encodeCommand(new Command.FenceMap(map.version())),
@@ -73,7 +73,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         return raft.resetShard(
                 order,
                 newMap.accessKeys().values().stream()
-                        .map(AccessKey::computeIdHash)
+                        .map(AccessKey::computeRevocationHash)
                         .toList(),
                 mapReset.findRemovedIds(map.topology()),
                 List.of(encodeCommand(new Command.Write(changes))));

@@ -99,6 +99,21 @@ class DelayedResendTest {
         assertThat(replies).map(Reply::status).containsOnly(503);
     }
 
+    @Test
+    void followsNoMinorityOfASitesClocks() {
+        for (int site : List.of(Scenario.SITE_B, Scenario.SITE_C)) {
+            scenario.cluster.listSite(site).getLast().wallOffsetMillis += 3_600_000;
+        }
+        for (int count = 0; count < 30; count++) {
+            scenario.scheduler.runFor(SECOND);
+            for (SimulatedMachine machine : scenario.cluster.listSite(SITE_A)) {
+                var catalog =
+                        machine.getProcess().loops.getFirst().getNodeLoop().getCatalog();
+                assertThat(catalog.getOtherSitesWallMillis()).isLessThan(SimulatedProcess.WALL_EPOCH_MILLIS + 300_000);
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void acceptsWritesWhileTheClockOfOneOtherSiteIsAhead(boolean isThirdSiteDown) {

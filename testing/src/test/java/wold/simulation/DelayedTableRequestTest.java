@@ -160,6 +160,35 @@ class DelayedTableRequestTest {
     }
 
     @Test
+    void keepsAKeyRevokedAfterACopyOfARefusedCreation() {
+        String key = "{'AccessKeyId':'WOLDFFFFFFFFFFFFFFFF'}";
+        sendSuccessfulRequest("CreateAccessKey", key);
+        signRequests(0, "create");
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("CreateAccessKey", key)))
+                .isEqualTo("ResourceInUseException");
+        signRequests(1, "delete");
+        sendSuccessfulRequest("DeleteAccessKey", key);
+
+        signRequests(0, "create");
+        assertThat(api.sendRequest("CreateAccessKey", key).toString()).contains("had no effect");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H73: each such call is recorded, and many starve other changes of the map",
+            withExceptions = AssertionError.class)
+    void writesNoMapForAnUpdateThatChangesNothing() {
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        var catalog = scenario.cluster.listLoops().getFirst().getNodeLoop().getCatalog();
+        scenario.scheduler.runFor(SECOND);
+        long mapVersion = catalog.getVersion();
+        signRequests(1, "update");
+        api.sendSuccessfulRequest("UpdateTimeToLive", EXPIRY.formatted(false));
+        scenario.scheduler.runFor(SECOND);
+        assertThat(catalog.getVersion()).isEqualTo(mapVersion);
+    }
+
+    @Test
     void keepsAKeyRevokedAfterACopyOfItsCreation() {
         String key = "{'AccessKeyId':'WOLDFFFFFFFFFFFFFFFF'}";
         signRequests(0, "create");

@@ -82,7 +82,10 @@ final class SimulatedApi {
         cluster.connectClient(0, selectSite(SITE_A), loop -> {
             NodeLoop node = (fixedLoop == null ? loop : fixedLoop).getNodeLoop();
             long arrivalMillis = node.getTransactions().getClusterClock().getMillis() - delayMillis;
-            AccessKey key = node.getCatalog().getAccessKeys().iterator().next();
+            AccessKey key = node.getCatalog().getAccessKeys().stream()
+                    .filter(AccessKey::adminRights)
+                    .findFirst()
+                    .orElseThrow();
             new Api(node.getContext(), node.getDatabase(), addStaleTables(node.getCatalog()), "wold-1")
                     .execute(
                             "DynamoDB_20120810." + operation,

@@ -143,7 +143,8 @@ public final class MapCatalog implements Catalog {
         activateTables(
                 map -> {
                     if (map.tables().containsKey(definition.name())) {
-                        return new Outcome(map, MapStatus.ALREADY_EXISTS);
+                        // Many clients create their tables at each start, and a delayed creation destroys nothing.
+                        return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
                     }
                     TableDefinition table = stampActivation(
                             definition.withState(map.nextTableId(), false),

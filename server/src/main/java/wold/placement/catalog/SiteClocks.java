@@ -2,6 +2,8 @@ package wold.placement.catalog;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -56,23 +58,34 @@ public final class SiteClocks {
         }
     }
 
-    /** Uses the newest probe from each other site, however old, and needs two sites. */
+    /** Uses the newest probes from each other site, however old, and needs two sites. */
     private OptionalLong computeMinOffsetMillis() {
-        Map<String, WallReading> newestBySite = new TreeMap<>();
+        Map<String, List<WallReading>> readingsBySite = new TreeMap<>();
         for (WallReading reading : peers.getWallReadings()) {
             NodeEntry node = context.getTopology().getNode(reading.nodeId());
             if (node != null && !node.getSite().equals(context.self().site())) {
-                newestBySite.merge(
-                        node.getSite(),
-                        reading,
-                        (first, second) -> first.arrivalNanos() - second.arrivalNanos() > 0 ? first : second);
+                readingsBySite
+                        .computeIfAbsent(node.getSite(), _ -> new ArrayList<>())
+                        .add(reading);
             }
         }
-        return newestBySite.size() < 2
+        return readingsBySite.size() < 2
                 ? OptionalLong.empty()
-                : newestBySite.values().stream()
-                        .mapToLong(WallReading::offsetMillis)
+                : readingsBySite.values().stream()
+                        .mapToLong(SiteClocks::computeMedianOffsetMillis)
                         .min();
+    }
+
+    /** Returns the lower median of the readings that are about as new as the newest one. */
+    private static long computeMedianOffsetMillis(List<WallReading> readings) {
+        long newestNanos =
+                readings.stream().mapToLong(WallReading::arrivalNanos).max().orElseThrow();
+        long[] offsets = readings.stream()
+                .filter(reading -> newestNanos - reading.arrivalNanos() <= MAX_READING_AGE_NANOS)
+                .mapToLong(WallReading::offsetMillis)
+                .sorted()
+                .toArray();
+        return offsets[(offsets.length - 1) / 2];
     }
 
     /** See {@link Catalog#getOtherSitesWallMillis}. */

@@ -18,9 +18,9 @@ public record AccessKey(String id, String secret, boolean dataRights, boolean ad
         return "AccessKey[id=" + id + "]";
     }
 
-    /** Returns a hash of {@code id}, under which a witness records the key's revocation. */
-    public long computeIdHash() {
-        byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    /** Returns a hash of {@code id} and {@code secret}, under which a witness records the key's revocation. */
+    public long computeRevocationHash() {
+        byte[] bytes = (id + ":" + secret).getBytes(StandardCharsets.UTF_8);
         return Digest.compute(bytes, 0, bytes.length).high();
     }
 }

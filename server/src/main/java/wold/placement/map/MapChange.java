@@ -5,8 +5,12 @@ public interface MapChange {
     /** Returns {@code map} itself, not a copy, if there is nothing to write. */
     Outcome applyTo(ClusterMap map);
 
-    /** The changed map, and the status that the caller gets once that map has committed. */
-    record Outcome(ClusterMap map, MapStatus status) {
+    /** The changed map, and the status that the caller gets once that map has committed. {@code recordsCall} excludes the call's other attempts. */
+    record Outcome(ClusterMap map, MapStatus status, boolean recordsCall) {
+        public Outcome(ClusterMap map, MapStatus status) {
+            this(map, status, true);
+        }
+
         public static Outcome accept(ClusterMap map) {
             return new Outcome(map, MapStatus.OK);
         }

@@ -182,8 +182,7 @@ public final class MetadataClient {
         if (map.executedCalls().containsCall(requester)) {
             return outcome.map().equals(map) ? outcome : new MapChange.Outcome(map, MapStatus.REPEATED);
         }
-        // Many clients create their tables at each start, and a delayed creation destroys nothing.
-        if (outcome.status() == MapStatus.ALREADY_EXISTS) {
+        if (!outcome.recordsCall()) {
             return outcome;
         }
         return new MapChange.Outcome(
