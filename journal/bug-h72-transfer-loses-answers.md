@@ -10,3 +10,6 @@ and a gateway cannot resend a write without an invocation id.
 **Test.** `PlannedTransferTest` fails without the fix. The script passed once, which proves little at that rate.
 
 **Cost.** A transfer can wait for one repetition of that order.
+
+**A regression,** found by the model tester of this fix (`slow_target_blocks_transfer`): with syncs of 400 ms, the leader aborted each transfer first. The wait now ends after 100 ms,
+so slower syncs can still cause status 500. `transfersToATargetWithASlowDisk` failed before.

@@ -20,8 +20,20 @@ class PlannedTransferTest {
 
     @Test
     void answersEveryWriteWithoutAnIdDuringAShutdown() {
+        assertThat(transferUnderLoad(10, 1)).hasSize(WRITE_COUNT).hasOnlyElementsOfType(Result.Written.class);
+    }
+
+    @Test
+    void transfersToATargetWithASlowDisk() {
+        assertThat(transferUnderLoad(700, 4)).hasAtLeastOneElementOfType(Result.Written.class);
+    }
+
+    /** Asserts that the leader has changed after 4 s. */
+    private List<Result> transferUnderLoad(long maxSyncMillis, long writeIntervalMillis) {
         SimulatedMachine leader = scenario.getLeader(Scenario.COORDINATOR_SHARD);
-        scenario.cluster.listSite(Scenario.SITE_B).forEach(machine -> machine.maxDiskLatencyNanos = 10 * MILLISECOND);
+        scenario.cluster
+                .listSite(Scenario.SITE_B)
+                .forEach(machine -> machine.maxDiskLatencyNanos = maxSyncMillis * MILLISECOND);
         scenario.cluster.isolateSite(Scenario.SITE_C);
         scenario.scheduler.scheduleTask(
                 200 * MILLISECOND,
@@ -35,16 +47,13 @@ class PlannedTransferTest {
                     Mutation.createAppend(scenario.createKey(Scenario.COORDINATOR_SHARD), 1, new Condition.Always()),
                     false);
             scenario.cluster.connectClient(
-                    index * MILLISECOND,
+                    index * writeIntervalMillis * MILLISECOND,
                     Scenario.selectSite(SITE_A),
                     loop -> loop.getDatabase().writeItem(null, operation, results::add));
         }
         scenario.scheduler.runFor(4 * SECOND);
 
         assertThat(scenario.getLeader(Scenario.COORDINATOR_SHARD)).isNotEqualTo(leader);
-        assertThat(results).hasSize(WRITE_COUNT);
-        assertThat(results)
-                .filteredOn(result -> !(result instanceof Result.Written))
-                .isEmpty();
+        return results;
     }
 }
