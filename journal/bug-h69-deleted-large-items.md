@@ -10,3 +10,6 @@ updates that shrink items. With free space, those and sparse deletions still wai
 **Test.** `LowSpaceTest.freesLargeRowsBesideManySmallOnes`, whose three cases were seen failing. The script passes: writes had resumed, and one store had halved, 46 s after the deletions.
 
 **Cost.** Up to one more sample of 128 rows per partition and new file, while items are deleted or the disk is full.
+
+**Open.** The model tester of this fix deleted 40% of the large items, which freed nothing (`partial_deletion_frees_no_space`). No fix was tried.
+`freesTwoFifthsOfTheLargeRowsBesideManySmallOnes` is expected to fail.

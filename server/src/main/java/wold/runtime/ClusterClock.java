@@ -12,6 +12,9 @@ public final class ClusterClock {
     private volatile boolean isSynchronized;
     private volatile boolean hasPeerTime;
 
+    /** The first time that this process got from a synchronized source. */
+    private volatile long synchronizationMillis;
+
     public ClusterClock(Clock clock) {
         this.clock = clock;
         offsetMillis = new AtomicLong(-clock.getNanos() / 1_000_000);
@@ -31,6 +34,14 @@ public final class ClusterClock {
         return isSynchronized;
     }
 
+    /**
+     * Returns whether this clock can tell the age of {@code stampMillis}. Cluster time can have stood still, while ledgers aged,
+     * from a restart of all running nodes until their synchronization.
+     */
+    public boolean canMeasureAge(long stampMillis, long maxLeadMillis) {
+        return isSynchronized ? stampMillis >= synchronizationMillis : stampMillis <= getMillis() + maxLeadMillis;
+    }
+
     /** Returns whether the time has been compared with another clock. Until then it is the age of this process. */
     public boolean hasReference() {
         return isSynchronized || hasPeerTime;
@@ -39,7 +50,8 @@ public final class ClusterClock {
     /** Raises the time to {@code millis} less 1 ms, without which rounding errors would accumulate between peers. */
     public void advanceTo(long millis, boolean isSourceSynchronized) {
         offsetMillis.accumulateAndGet(millis - clock.getNanos() / 1_000_000 - 1, Math::max);
-        if (isSourceSynchronized) {
+        if (isSourceSynchronized && !isSynchronized) {
+            synchronizationMillis = millis;
             isSynchronized = true;
         }
     }

@@ -103,6 +103,18 @@ class LowSpaceTest {
     @ParameterizedTest
     @CsvSource({"true,true", "false,true", "true,false"})
     void freesLargeRowsBesideManySmallOnes(boolean isFull, boolean isDeletion) {
+        assertLargeRowsAreFreed(isFull, isDeletion, 40);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H69: only the sample counts a deleted row's size, and it needs 60%",
+            withExceptions = AssertionError.class)
+    void freesTwoFifthsOfTheLargeRowsBesideManySmallOnes() {
+        assertLargeRowsAreFreed(false, true, 16);
+    }
+
+    private void assertLargeRowsAreFreed(boolean isFull, boolean isDeletion, int rowCount) {
         try (StorageTestNode node = startNode()) {
             var random = new SplittableRandom(1);
             for (int index = 0; index < 2_000; index++) {
@@ -121,14 +133,14 @@ class LowSpaceTest {
             node.runSteps(2000);
             assertThat(countStoredBytes(node)).isGreaterThan(2_000_000);
 
-            for (int index = 0; index < 40; index++) {
+            for (int index = 0; index < rowCount; index++) {
                 node.getStore(0)
                         .put(ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), isDeletion ? null : new byte[1]);
             }
             node.completeCheckpoint();
             node.runSteps(2000);
 
-            assertThat(countStoredBytes(node)).isLessThan(200_000);
+            assertThat(countStoredBytes(node)).isLessThan(200_000 + (40L - rowCount) * 50_000);
         }
     }
 

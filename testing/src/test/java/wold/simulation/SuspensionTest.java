@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.Digest;
 import wold.runtime.ByteWriter;
 import wold.simulation.RecordingClient.Write;
@@ -46,6 +47,46 @@ class SuspensionTest {
         scenario.cluster
                 .listMachines(machine -> machine.site != SITE_C)
                 .forEach(machine -> machine.killProcess(SECOND));
+        scenario.commitWrite(SITE_B, write);
+        assertAppliedOnceAfterResume(write);
+    }
+
+    /** The idle shard has logged no recent cluster time, so the restarted nodes count from an earlier one. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 500})
+    void appliesRequestOnceIfTheRestartedNodesLackTheMetadataGroup(long callDelayMillis) {
+        scheduler.runFor(2 * SUSPENSION_NANOS);
+        Write write = scenario.createTransaction(key);
+        suspendGatewayWithRequest(write);
+        scenario.cluster.network.addFilter((sender, _, type, address) ->
+                address == scenario.cluster.settings.shardCount() && Scenario.isRaftMessage(type)
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : type == Scenario.CALL && sender.site == SITE_C
+                                ? callDelayMillis * MILLISECOND
+                                : SimulatedNetwork.MessageFilter.PASS);
+        scenario.cluster
+                .listMachines(machine -> machine.site != SITE_C)
+                .forEach(machine -> machine.killProcess(SECOND));
+        scenario.commitWrite(SITE_B, write);
+        assertAppliedOnceAfterResume(write);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L56: the restart sets cluster time back by the outage of the metadata group",
+            withExceptions = AssertionError.class)
+    void appliesRequestOnceIfTheMetadataGroupWasDownBeforeTheRestart() {
+        Runnable repairGroup = scenario.cluster.network.addFilter((_, _, type, address) ->
+                address == scenario.cluster.settings.shardCount() && Scenario.isRaftMessage(type)
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : SimulatedNetwork.MessageFilter.PASS);
+        scheduler.runFor(SUSPENSION_NANOS + 60 * SECOND);
+        Write write = scenario.createTransaction(key);
+        suspendGatewayWithRequest(write);
+        scenario.cluster
+                .listMachines(machine -> machine.site != SITE_C)
+                .forEach(machine -> machine.killProcess(SECOND));
+        repairGroup.run();
         scenario.commitWrite(SITE_B, write);
         assertAppliedOnceAfterResume(write);
     }

@@ -91,7 +91,8 @@ public final class LoopServices {
     public boolean isStale(Caller caller) {
         // A ledger expires entries only after a round of replication, so the time of the last tick is recent enough.
         long clusterMillis = getClusterMillis();
-        return clusterMillis - caller.clusterMillis() > settings.getMaxRequestAgeMillis();
+        return clusterMillis - caller.clusterMillis() > settings.getMaxRequestAgeMillis()
+                || !clusterClock.canMeasureAge(caller.clusterMillis(), settings.getMaxRequestAgeMillis());
     }
 
     public void reachFaultPoint(String faultPoint) {
