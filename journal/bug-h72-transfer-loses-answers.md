@@ -13,3 +13,7 @@ and a gateway cannot resend a write without an invocation id.
 
 **A regression,** found by the model tester of this fix (`slow_target_blocks_transfer`): with syncs of 400 ms, the leader aborted each transfer first. The wait now ends after 100 ms,
 so slower syncs can still cause status 500. `transfersToATargetWithASlowDisk` failed before.
+
+**A second regression,** of the removed drain and of this fix (`slow_syncs_repeat_failed_transfers`, by the same tester). With syncs of 70 ms, the transfer's deadline passed while
+the target campaigned, and the shard had no leader for 2 s each time. The deadline is now twice as long, restarts at the first order, and adds the duration of the leader's sync.
+`needsOneElectionIfEveryDiskIsSlow` failed before, and that tester's three scripts pass. A target that never campaigns now freezes the log for 0.6 s instead of 0.3 s.

@@ -8,6 +8,8 @@ import static wold.simulation.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.history.Condition;
 import wold.history.Mutation;
 import wold.transaction.protocol.Result;
@@ -26,6 +28,22 @@ class PlannedTransferTest {
     @Test
     void transfersToATargetWithASlowDisk() {
         assertThat(transferUnderLoad(700, 4)).hasAtLeastOneElementOfType(Result.Written.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {220, 300, 400})
+    void needsOneElectionIfEveryDiskIsSlow(int maxSyncMillis) {
+        scenario.cluster.machines.forEach(machine -> machine.maxDiskLatencyNanos = maxSyncMillis * MILLISECOND);
+        long term = getHighestTerm();
+        assertThat(transferUnderLoad(maxSyncMillis, 4)).hasAtLeastOneElementOfType(Result.Written.class);
+        assertThat(getHighestTerm()).isEqualTo(term + 1);
+    }
+
+    private long getHighestTerm() {
+        return scenario.simulation.inspector.listReplicas(Scenario.COORDINATOR_SHARD).stream()
+                .mapToLong(replica -> replica.status().term())
+                .max()
+                .orElseThrow();
     }
 
     /** Asserts that the leader has changed after 4 s. */

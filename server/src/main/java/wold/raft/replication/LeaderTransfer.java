@@ -17,6 +17,8 @@ public final class LeaderTransfer {
     private @Nullable Progress target;
     private boolean isLogFrozen;
     private long phaseDeadlineNanos;
+    private long freezeNanos;
+    private boolean hasSentOrder;
     private long timeoutNowNanos;
     private long nextAttemptNanos;
 
@@ -52,9 +54,18 @@ public final class LeaderTransfer {
         if (!isLogFrozen) {
             leader.writeEntries();
             isLogFrozen = true;
-            phaseDeadlineNanos = loop.nowNanos + member.peer.getReplyTimeoutNanos();
+            freezeNanos = loop.nowNanos;
+            hasSentOrder = false;
+            phaseDeadlineNanos = loop.nowNanos + 2 * member.peer.getReplyTimeoutNanos();
         }
         if (leader.getUnsyncedBatch() == 0 && loop.nowNanos >= timeoutNowNanos) {
+            if (!hasSentOrder) {
+                // An abort while the target campaigns leaves the shard without a leader, so the deadline allows for its
+                // sync.
+                hasSentOrder = true;
+                phaseDeadlineNanos =
+                        loop.nowNanos + 2 * member.peer.getReplyTimeoutNanos() + (loop.nowNanos - freezeNanos);
+            }
             loop.reachFaultPoint("raft.beforeLeaderTransfer");
             timeoutNowNanos = loop.nowNanos + loop.settings.retryNanos();
             group.sendMessage(member.nodeId, new RaftMessage.TimeoutNow(group.getTerm(), leader.getWrittenIndex()));
