@@ -17,3 +17,6 @@ so slower syncs can still cause status 500. `transfersToATargetWithASlowDisk` fa
 **A second regression,** of the removed drain and of this fix (`slow_syncs_repeat_failed_transfers`, by the same tester). With syncs of 70 ms, the transfer's deadline passed while
 the target campaigned, and the shard had no leader for 2 s each time. The deadline is now twice as long, restarts at the first order, and adds the duration of the leader's sync.
 `needsOneElectionIfEveryDiskIsSlow` failed before, and that tester's three scripts pass. A target that never campaigns now freezes the log for 0.6 s instead of 0.3 s.
+
+**A third,** found by the next model tester: with syncs of 700 ms on the leader, that deadline passed before any order. Until the first order it is now the election timeout.
+`transfersFromALeaderWithASlowDisk` failed before. No later entry could commit before that sync anyway.

@@ -26,6 +26,7 @@ final class SimulatedMachine {
 
     CommitWitness witness;
     long maxDiskLatencyNanos = NORMAL_DISK_NANOS;
+    long extraDiskLatencyNanos;
     long wallOffsetMillis;
 
     /** While true, a process may refuse to start. */

@@ -241,7 +241,7 @@ final class SimulatedProcess {
     }
 
     private long drawDiskLatency() {
-        return scheduler.random.nextLong(machine.maxDiskLatencyNanos);
+        return machine.extraDiskLatencyNanos + scheduler.random.nextLong(machine.maxDiskLatencyNanos);
     }
 
     private Clock createClock() {

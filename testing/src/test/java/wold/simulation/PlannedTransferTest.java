@@ -39,6 +39,12 @@ class PlannedTransferTest {
         assertThat(getHighestTerm()).isEqualTo(term + 1);
     }
 
+    @Test
+    void transfersFromALeaderWithASlowDisk() {
+        scenario.getLeader(Scenario.COORDINATOR_SHARD).extraDiskLatencyNanos = 700 * MILLISECOND;
+        assertThat(transferUnderLoad(1, 4)).hasAtLeastOneElementOfType(Result.Written.class);
+    }
+
     private long getHighestTerm() {
         return scenario.simulation.inspector.listReplicas(Scenario.COORDINATOR_SHARD).stream()
                 .mapToLong(replica -> replica.status().term())

@@ -56,7 +56,8 @@ public final class LeaderTransfer {
             isLogFrozen = true;
             freezeNanos = loop.nowNanos;
             hasSentOrder = false;
-            phaseDeadlineNanos = loop.nowNanos + 2 * member.peer.getReplyTimeoutNanos();
+            // The order waits for this node's sync.
+            phaseDeadlineNanos = loop.nowNanos + loop.settings.electionTimeoutNanos();
         }
         if (leader.getUnsyncedBatch() == 0 && loop.nowNanos >= timeoutNowNanos) {
             if (!hasSentOrder) {
