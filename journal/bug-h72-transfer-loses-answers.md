@@ -19,4 +19,5 @@ the target campaigned, and the shard had no leader for 2 s each time. The deadli
 `needsOneElectionIfEveryDiskIsSlow` failed before, and that tester's three scripts pass. A target that never campaigns now freezes the log for 0.6 s instead of 0.3 s.
 
 **A third,** found by the next model tester: with syncs of 700 ms on the leader, that deadline passed before any order. Until the first order it is now the election timeout.
-`transfersFromALeaderWithASlowDisk` failed before. No later entry could commit before that sync anyway.
+Its script, `slow_leader_aborts_transfer`, passes, though with 64 answers of status 500. `transfersFromALeaderWithASlowDisk` also passes without
+this change, so no test guards it. No later entry could commit before that sync anyway.
