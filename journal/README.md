@@ -266,7 +266,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H72](bug-h72-transfer-loses-answers.md): A planned transfer answered applied writes with status 500.
 - [H73](bug-h73-unchanged-updates.md): Table updates that change nothing starve other changes of the map.
 - [H74](bug-h74-port-collision.md): Two temporary clusters could get the same port.
-- [H75](bug-h75-replay-without-outcome.md): A replayed token got no outcome for 60 s.
+- [H75](bug-h75-replay-without-outcome.md): A gateway ignored the leader's answer to the replay of a token whose table was deleted.
 
 ### Tests
 

@@ -1,5 +1,15 @@
-# H75: a replayed token got no outcome for 60 s
+# H75: a gateway ignored the leader's answer to a replay
 
-**Found by** the simulator, with seed 2,624,888 on commit cc61de9, one of 30,000. **Open.** No fix was attempted.
+**Found by** the simulator, with seed 2,624,888 on commit cc61de9: a committed token got no outcome for 60 s.
 
-**Symptom.** After all faults had ended, each resend of one token had an unknown result, although no replica was waiting. The cause is unknown, and no test shows it.
+**Cause.** Since the fix of L8, a leader refuses the replay of a commit that names a deleted table, so that the gateway refreshes its catalog. The router ignores each refusal
+once it has resent a write, because the earlier copy may still apply. Where a round trip took longer than the resend interval, every request therefore timed out with status 500,
+until the node's catalog was current.
+
+**Fix.** The router passes this refusal of a transaction on. The gateway repeats the request only under a client's token, and only once. Otherwise it answers 500, because the
+transaction may have committed. Before, a second such refusal became `ResourceNotFoundException`.
+
+**Test.** `TokenSchemaTest.replaysCommitOverSlowLinkThroughGatewayThatMissedTheDeletion` and `ItemApiTest.reportsUnknownOutcomeIfTheTableOfAnAttemptWasDeleted` fail without the fix.
+The simulator's history now records this refusal as an unknown outcome, which is what it means.
+
+**Cost.** None measured: the change affects only that refusal.

@@ -7,6 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * therefore counts time during which this machine was suspended and another one ran. Any thread may call it.
  */
 public final class ClusterClock {
+    /** Cluster time skips this far, 35 years, when every node has restarted, which makes all earlier stamps stale. */
+    public static final long RESTART_SKIP_MILLIS = 1L << 40;
+
     private final Clock clock;
     private final AtomicLong offsetMillis;
     private volatile boolean isSynchronized;
@@ -18,6 +21,11 @@ public final class ClusterClock {
     public ClusterClock(Clock clock) {
         this.clock = clock;
         offsetMillis = new AtomicLong(-clock.getNanos() / 1_000_000);
+    }
+
+    /** Returns the difference of two cluster times without the skips of restarts. */
+    public static long getElapsedMillis(long startMillis, long endMillis) {
+        return (endMillis - startMillis) % RESTART_SKIP_MILLIS;
     }
 
     public long getMillis() {

@@ -1,5 +1,6 @@
 package wold.transaction;
 
+import wold.runtime.ClusterClock;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.replica.ShardLeader;
@@ -32,11 +33,28 @@ final class ShardClockWriter {
     /** Must precede the leader's first request. */
     void restoreClusterTime() {
         long clusterMillis = leader.getClockMillis() + loggedOffsetMillis;
-        if (isMetadataGroup && !services.clusterClock.isSynchronized() && leader.ledger.getClockMillis() > 0) {
-            // Every node has restarted. Skipping the time that can have passed unlogged keeps cluster time monotonic.
-            clusterMillis += entryIntervalMillis + services.settings.getMaxRequestAgeMillis();
+        boolean isRestart =
+                isMetadataGroup && !services.clusterClock.isSynchronized() && leader.ledger.getClockMillis() > 0;
+        services.clusterClock.advanceTo(clusterMillis, isMetadataGroup && !isRestart);
+        if (isRestart) {
+            skipUnloggedTime();
         }
-        services.clusterClock.advanceTo(clusterMillis, isMetadataGroup);
+    }
+
+    /**
+     * Earlier processes counted on while this group could not log, for any duration. The skip commits before a stamp includes
+     * it, so that the next restart skips further.
+     */
+    private void skipUnloggedTime() {
+        // No entry of this group has a time that is further ahead of its logged clock.
+        long marginMillis = entryIntervalMillis + services.settings.getMaxRequestAgeMillis();
+        loggedOffsetMillis = services.clusterClock.getMillis()
+                - leader.getClockMillis()
+                + marginMillis
+                + ClusterClock.RESTART_SKIP_MILLIS;
+        leader.awaitCommit(
+                leader.appendCommand(new Command.SetClockOffset(loggedOffsetMillis), true),
+                () -> services.clusterClock.advanceTo(leader.getClockMillis() + loggedOffsetMillis, true));
     }
 
     void appendDueEntries() {

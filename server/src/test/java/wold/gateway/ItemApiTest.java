@@ -246,6 +246,21 @@ class ItemApiTest {
         assertThat(fixture.database.operations).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {"\"\",1", "\"'ClientRequestToken':'order-1',\",2"})
+    void reportsUnknownOutcomeIfTheTableOfAnAttemptWasDeleted(String tokenMember, int refusalCount) {
+        fixture.catalog.storeTable(GatewayFixture.defineTable("accounts", "member_id", null));
+        fixture.database.scriptedResults.addAll(
+                Collections.nCopies(refusalCount, new Result.Refused(Result.Cause.TABLE_DELETED)));
+
+        assertThat(fixture.call("TransactWriteItems", "{" + tokenMember + "'TransactItems':[{'Put':" + PUT + "}]}")
+                        .getErrorType())
+                .isEqualTo("InternalServerError");
+        assertThat(fixture.call("GetItem", GET).getText()).isEqualTo("{}");
+    }
+
     @Test
     void retriesWriteOnceUnderNewIdOfRecreatedTable() {
         var deleted = new Result.Cancelled(List.of(Reason.TABLE_DELETED), -1);

@@ -224,7 +224,9 @@ final class RecordingClient {
 
     /** A refusal is not recorded, so it cannot stop a second copy of the same message. TCP delivers none. */
     private RecordedOutcome convertWriteResult(long startNanos, Result result) {
-        return result instanceof Result.Refused && cluster.network.lastDuplicationNanos >= startNanos
+        return result instanceof Result.Refused refused
+                        && (refused.cause() == Result.Cause.TABLE_DELETED
+                                || cluster.network.lastDuplicationNanos >= startNanos)
                 ? Status.UNKNOWN
                 : convertResult(result);
     }

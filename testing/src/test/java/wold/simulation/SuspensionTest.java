@@ -72,9 +72,6 @@ class SuspensionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L56: the restart sets cluster time back by the outage of the metadata group",
-            withExceptions = AssertionError.class)
     void appliesRequestOnceIfTheMetadataGroupWasDownBeforeTheRestart() {
         Runnable repairGroup = scenario.cluster.network.addFilter((_, _, type, address) ->
                 address == scenario.cluster.settings.shardCount() && Scenario.isRaftMessage(type)
@@ -87,6 +84,38 @@ class SuspensionTest {
                 .listMachines(machine -> machine.site != SITE_C)
                 .forEach(machine -> machine.killProcess(SECOND));
         repairGroup.run();
+        scenario.commitWrite(SITE_B, write);
+        assertAppliedOnceAfterResume(write);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L56: the restarted nodes take the time of a machine that was suspended before the gateway",
+            withExceptions = AssertionError.class)
+    void appliesRequestOnceIfAnotherSuspendedMachineSynchronizesTheRestartedNodes() {
+        scenario.cluster.network.addFilter((_, _, type, address) ->
+                address == scenario.cluster.settings.shardCount() && Scenario.isRaftMessage(type)
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : SimulatedNetwork.MessageFilter.PASS);
+        long outageNanos = SUSPENSION_NANOS + 60 * SECOND;
+        SimulatedMachine earlierMachine = scenario.cluster.listSite(SITE_C).getLast();
+        earlierMachine.getProcess().suspendFor(outageNanos + 2 * SECOND);
+        Runnable deliverMessages =
+                scenario.cluster.network.addFilter((_, receiver, _, _) -> receiver.equals(earlierMachine)
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : SimulatedNetwork.MessageFilter.PASS);
+        scheduler.runFor(outageNanos);
+        Write write = scenario.createTransaction(key);
+        SimulatedProcess gateway = scenario.cluster.listSite(SITE_C).getFirst().getProcess();
+        Runnable reconnect = scenario.cluster.isolateSite(SITE_C);
+        scenario.client.sendWrite(gateway.loops.getFirst(), write, _ -> {});
+        scheduler.runFor(5 * MILLISECOND);
+        gateway.suspendFor(SUSPENSION_NANOS);
+        reconnect.run();
+        scheduler.scheduleTask(SECOND, deliverMessages);
+        scenario.cluster
+                .listMachines(machine -> machine.site != SITE_C)
+                .forEach(machine -> machine.killProcess(SECOND));
         scenario.commitWrite(SITE_B, write);
         assertAppliedOnceAfterResume(write);
     }

@@ -56,6 +56,24 @@ class TokenSchemaTest {
         assertThat(countItems()).isOne();
     }
 
+    /** The gateway resends before the leader's refusal of the old table arrives. */
+    @Test
+    void replaysCommitOverSlowLinkThroughGatewayThatMissedTheDeletion() {
+        createTable("k", "N", null);
+        assertThat(sendTransaction(PUT)).hasToString("{}");
+        api.staleTables.put("orders", deleteTable());
+        api.fixedLoop = scenario.cluster
+                .listSite(Scenario.SITE_C)
+                .getFirst()
+                .getProcess()
+                .loops
+                .getFirst();
+        scenario.cluster.network.addFilter((_, _, type, _) ->
+                type == Scenario.REPLY ? 600 * Scheduler.MILLISECOND : SimulatedNetwork.MessageFilter.PASS);
+
+        assertThat(sendTransaction(PUT)).hasToString("{}");
+    }
+
     @Test
     void recordsNoOutcomeForDeletedTable() {
         createTable("k", "N", null);

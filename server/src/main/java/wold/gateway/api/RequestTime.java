@@ -1,6 +1,7 @@
 package wold.gateway.api;
 
 import wold.item.TableHistory;
+import wold.runtime.ClusterClock;
 
 /**
  * Orders a request's departure relative to a table's activation.
@@ -18,12 +19,12 @@ record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
 
     /** Returns whether the request may have been sent before the table got its name. */
     boolean mayPrecedeActivation(TableHistory history) {
-        long ageMillis = arrivalMillis - history.activationMillis();
+        long ageMillis = ClusterClock.getElapsedMillis(history.activationMillis(), arrivalMillis);
         return ageMillis < 0 || isDatedBeforeActivation(history, ageMillis < EQUAL_DATE_WINDOW_MILLIS ? 1 : 0);
     }
 
     private boolean isDatedBeforeActivation(TableHistory history, long minDifferenceSeconds) {
-        long ageMillis = arrivalMillis - history.activationMillis();
+        long ageMillis = ClusterClock.getElapsedMillis(history.activationMillis(), arrivalMillis);
         long activationSeconds = ageMillis < MAX_OFFSET_SECONDS * 1000
                 ? history.activationSignedSeconds()
                 : Math.min(history.activationSignedSeconds(), (wallMillis - ageMillis) / 1000 + MAX_OFFSET_SECONDS);

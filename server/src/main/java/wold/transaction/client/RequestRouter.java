@@ -175,7 +175,11 @@ public final class RequestRouter {
             pending.outstanding = false;
             return;
         }
-        if (isUnsettled(result) && pending.mayHaveStarted && isWrite(pending.request)) {
+        // Only a token's attempt or commit causes this refusal, and every further transmission would get it too.
+        boolean isReplayRefusal = pending.request instanceof Request.Submit
+                && result instanceof Result.Refused refused
+                && refused.cause() == Result.Cause.TABLE_DELETED;
+        if (isUnsettled(result) && !isReplayRefusal && pending.mayHaveStarted && isWrite(pending.request)) {
             // An earlier transmission of this request is running or may yet arrive, so this is not its answer.
             // A leader that has refused the request gets it again only after the resend interval.
             pending.outstanding &= result instanceof Result.Refused;

@@ -132,6 +132,7 @@ public sealed interface Result {
         /** A decision of {@link wold.load.AdmissionPolicy}. */
         CAPACITY,
         NO_MAJORITY,
+        /** For a transaction: its token has an attempt or a commit, which this request may have started. */
         TABLE_DELETED,
         /** The items of an atomic read exceed the limit of a transaction. */
         TOO_LARGE,
