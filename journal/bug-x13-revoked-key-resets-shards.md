@@ -33,11 +33,12 @@ have heard of no map, which is the state of a new cluster.
 | A kill within 0.5 s lost the record (`check_revoked_recovery`) | A revocation wakes the witness's thread, which syncs it | `WitnessFileTest.storesARevocationBeforeTheIntervalEnds` |
 
 Both scripts pass. The revocation's response does not wait for that sync, so the last gap is narrowed to one write, and not closed.
+`refusesTheOrdersOfAKeyThatWasRevokedDirectlyBeforeAKill` is expected to fail; it models a witness file whose write takes 1 s.
 
 **Cost.** A reset of the metadata group needs a path from its source to every storage node. Each node syncs its witness once per revoked admin key.
 
 **Open.** A node that was added while the surviving site was down is not asked (`added_node_witness_is_ignored`, by the model tester of these repairs). Only the order names
-such a node, and the holder of a revoked key can omit it, so asking it was rejected on paper.
+such a node, and the holder of a revoked key can omit it, so asking it was rejected on paper. `refusesTheOrdersOfAKeyWhoseRevocationOnlyAnAddedNodeWitnessed` is expected to fail.
 
 That tester also had a valid key refused because its id had been revoked before (`reissued_key_blocks_recovery`). The witness now hashes the secret too.
 `AccessKeyTest` failed before, and the script passes.

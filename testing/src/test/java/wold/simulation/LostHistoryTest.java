@@ -10,6 +10,7 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -142,6 +143,69 @@ class LostHistoryTest {
                     revokeKey();
                     // The running processes keep writing to the previous witnesses.
                     cluster.listMachines(machine -> machine.site != SITE_C)
+                            .forEach(machine -> machine.witness = new CommitWitness(cluster.settings.shardCount() + 1));
+                },
+                0,
+                1);
+        assertRefusesRevokedKey();
+    }
+
+    @Test
+    void refusesTheOrdersOfAKeyThatWasRevokedASecondBeforeAKill() {
+        assertRefusesKeyAfterKill(1_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X13: a revocation is confirmed before any witness file has it",
+            withExceptions = AssertionError.class)
+    void refusesTheOrdersOfAKeyThatWasRevokedDirectlyBeforeAKill() {
+        assertRefusesKeyAfterKill(0);
+    }
+
+    /** A simulated witness has no file, so copies stand for the files, whose write ends 1 s after the revocation starts. */
+    private void assertRefusesKeyAfterKill(long killDelayMillis) {
+        addKey();
+        List<SimulatedMachine> machines = cluster.listMachines(machine -> machine.site != SITE_C);
+        var recordsByMachine = new HashMap<SimulatedMachine, byte[]>();
+        Runnable writeFiles =
+                () -> machines.forEach(machine -> recordsByMachine.put(machine, machine.witness.encodeRecords()));
+        loseHistory(
+                () -> {
+                    writeFiles.run();
+                    scenario.scheduler.scheduleTask(SECOND, writeFiles);
+                    revokeKey();
+                    scenario.scheduler.runFor(killDelayMillis * MILLISECOND);
+                    for (SimulatedMachine machine : machines) {
+                        Scenario.killMachine(machine);
+                        machine.witness = CommitWitness.decodeRecords(
+                                cluster.settings.shardCount() + 1, recordsByMachine.get(machine));
+                    }
+                },
+                0,
+                1);
+        assertRefusesRevokedKey();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X13: the source does not ask a node that is missing from its map",
+            withExceptions = AssertionError.class)
+    void refusesTheOrdersOfAKeyWhoseRevocationOnlyAnAddedNodeWitnessed() {
+        addKey();
+        loseHistory(
+                () -> {
+                    SimulatedMachine addedMachine = cluster.addMachine(SITE_A);
+                    addedMachine.startProcess();
+                    scenario.waitUntil(
+                            "the added node has the key",
+                            () -> getKeyIds(addedMachine).contains(KEY.id()));
+                    revokeKey();
+                    scenario.waitUntil(
+                            "the added node has witnessed the revocation",
+                            () -> addedMachine.witness.getRevocationVersion(KEY.computeRevocationHash()) > 0);
+                    addedMachine.unmountDisk(true, 3_001 * MILLISECOND);
+                    cluster.listMachines(machine -> machine.site != SITE_C && !machine.equals(addedMachine))
                             .forEach(machine -> machine.witness = new CommitWitness(cluster.settings.shardCount() + 1));
                 },
                 0,
