@@ -54,4 +54,19 @@ long, and a full ledger throttles twice as long. A client whose clock lags two s
 adopted that node's clock. A probe has 8 more bytes.
 
 **A site's clock** was at first that of its last probe, so one wrong clock in each of two sites stopped half of the third's writes (`two_wrong_clocks_stop_healthy_nodes`, by the
-model tester of that check). It is now the lower median. `followsNoMinorityOfASitesClocks` failed before, and the script passes. A stopped site's last readings still count.
+model tester of that check). It then became the lower median. `followsNoMinorityOfASitesClocks` failed before, and the script passes. A stopped site's last readings still count.
+
+## Two gaps of that check
+
+**Found by** the model tester of those repairs.
+
+| gap | fix | test, which failed before |
+| --- | --- | --- |
+| With two nodes per site, one lagging node was its site's median, so one in each of two sites let 16 of 16 resends apply twice | One lower median of both other sites' readings, with equal weight for each site | `appliesOnceIfOneNodeInEachOfTwoSitesLags` |
+| After a pause of 20 s, the probes that had waited in the sockets lowered the readings, and a write dated 370 s back was accepted | A probe that is over 2 s old in cluster time replaces no reading | `FailureDetectorTest.keepsTheWallReadingDespiteProbesThatWaitedDuringOwnPause` |
+
+**Cost.** A site whose clocks are all ahead stops another site's writes together with one such clock in the third. Before, that took a majority there.
+
+**Open.** A lagging node beside a lagging site sees what a correct node sees beside one site that is ahead, and must serve (`appliesOnceIfANodeAndAnotherSiteLag`).
+A node has no true reading of a site that has been down since its start or suspension (`readsTheClockOfASiteThatFailedDuringARestart` and `…ASuspension`).
+All three are expected to fail.

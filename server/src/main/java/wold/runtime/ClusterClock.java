@@ -69,10 +69,12 @@ public final class ClusterClock {
         writer.writeBoolean(isSynchronized).writeVarint(getMillis());
     }
 
-    /** Reads a peer's {@link #writeTime} and advances to it. */
-    public void mergeTime(ByteReader reader) {
+    /** Reads a peer's {@link #writeTime}, advances to it, and returns it. */
+    public long mergeTime(ByteReader reader) {
         boolean isPeerSynchronized = reader.readBoolean();
-        advanceTo(reader.readVarlong(), isPeerSynchronized);
+        long peerMillis = reader.readVarlong();
+        advanceTo(peerMillis, isPeerSynchronized);
         hasPeerTime = true;
+        return peerMillis;
     }
 }

@@ -24,6 +24,9 @@ final class FailureDetector implements PeerStatus {
     private static final int PING = 0;
     private static final int PONG = 1;
 
+    /** A probe's delay, as in a paused node's socket, lowers its wall reading, so a probe with a longer delay replaces no reading. */
+    private static final long MAX_PROBE_DELAY_MILLIS = 2_000;
+
     private final LoopContext context;
     private final TransportSettings settings;
     private final FrameOutbox outbox;
@@ -139,10 +142,13 @@ final class FailureDetector implements PeerStatus {
         if (type != PING && type != PONG) {
             throw new DecodingException("unknown transport message type=" + type);
         }
-        clusterClock.mergeTime(body);
+        long sentMillis = clusterClock.mergeTime(body);
         long arrivalNanos = context.clock().getNanos();
-        wallReadingByNodeId.put(
-                senderId, new WallReading(senderId, arrivalNanos, body.readLong() - arrivalNanos / 1_000_000));
+        var reading = new WallReading(senderId, arrivalNanos, body.readLong() - arrivalNanos / 1_000_000);
+        if (clusterClock.getMillis() - sentMillis <= MAX_PROBE_DELAY_MILLIS
+                || !wallReadingByNodeId.containsKey(senderId)) {
+            wallReadingByNodeId.put(senderId, reading);
+        }
         long pingIncarnation = body.readLong();
         long pingNanos = body.readLong();
         if (type == PING) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import wold.runtime.PeerStatus;
 
 class FailureDetectorTest {
     private final TransportPair pair = new TransportPair();
@@ -91,6 +92,20 @@ class FailureDetectorTest {
         pair.advanceMillis(100, this::assertNeitherSuspects);
         pair.second.paused = false;
         pair.advanceMillis(1000, this::assertNeitherSuspects);
+    }
+
+    @Test
+    void keepsTheWallReadingDespiteProbesThatWaitedDuringOwnPause() {
+        pair.first.paused = true;
+        pair.advanceMillis(2_000, pair.second::suspectsPeer);
+        pair.second.paused = true;
+        pair.advanceMillis(18_000);
+        pair.first.paused = false;
+        pair.advanceMillis(100);
+        // Both nodes' wall clocks equal the monotonic clock, so the offset is the link's delay.
+        assertThat(pair.first.transport.getPeerStatus().getWallReadings())
+                .map(PeerStatus.WallReading::offsetMillis)
+                .containsExactly(-20L);
     }
 
     @Test

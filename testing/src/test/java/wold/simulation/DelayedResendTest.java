@@ -1,12 +1,14 @@
 package wold.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +75,62 @@ class DelayedResendTest {
     @ParameterizedTest
     @CsvSource({"0,false", "1,true", "2,true"})
     void appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded(int site, boolean isClientAhead) {
+        assertAppliedOnceAtLaggingNode(site, isClientAhead);
+    }
+
+    @Test
+    void appliesOnceIfOneNodeInEachOfTwoSitesLags() {
+        scenario.cluster.listSite(Scenario.SITE_B).getFirst().wallOffsetMillis -= 702_000;
+        assertAppliedOnceAtLaggingNode(SITE_A, false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: a lagging node beside a lagging site takes the third site's clocks for wrong ones",
+            withExceptions = AssertionError.class)
+    void appliesOnceIfANodeAndAnotherSiteLag() {
+        scenario.cluster.listSite(Scenario.SITE_B).forEach(machine -> machine.wallOffsetMillis -= 702_000);
+        assertAppliedOnceAtLaggingNode(SITE_A, false);
+    }
+
+    @Test
+    void readsTheClockOfASiteThatFailedDuringAPause() {
+        assertReadsClocksAfterSiteFailure(machine -> machine.getProcess().pauseFor(20 * SECOND));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: the reading of a site that has been silent since a suspension lags by its duration",
+            withExceptions = AssertionError.class)
+    void readsTheClockOfASiteThatFailedDuringASuspension() {
+        assertReadsClocksAfterSiteFailure(machine -> machine.getProcess().suspendFor(20 * SECOND));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: a node that has started during a site outage has no reading of that site",
+            withExceptions = AssertionError.class)
+    void readsTheClockOfASiteThatFailedDuringARestart() {
+        assertReadsClocksAfterSiteFailure(machine -> machine.killProcess(20 * SECOND));
+    }
+
+    /** The refusal of old dates has a margin of 10 s. */
+    private void assertReadsClocksAfterSiteFailure(Consumer<SimulatedMachine> fault) {
+        SimulatedMachine machine = scenario.cluster.listSite(SITE_A).getFirst();
+        scenario.scheduler.runFor(5 * SECOND);
+        fault.accept(machine);
+        scenario.scheduler.runFor(2 * SECOND);
+        scenario.cluster.listSite(Scenario.SITE_C).forEach(Scenario::killMachine);
+        scenario.scheduler.runFor(28 * SECOND);
+
+        var catalog = machine.getProcess().loops.getFirst().getNodeLoop().getCatalog();
+        assertThat(catalog.getOtherSitesWallMillis())
+                .isCloseTo(
+                        SimulatedProcess.WALL_EPOCH_MILLIS + scenario.scheduler.getNanos() / MILLISECOND,
+                        within(10_000L));
+    }
+
+    private void assertAppliedOnceAtLaggingNode(int site, boolean isClientAhead) {
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
         var client = new SimulatedHttpClient(scenario.cluster);
         SimulatedMachine machine =

@@ -28,7 +28,7 @@ public final class SiteClocks {
     private final Map<String, Reading> readingBySite = new TreeMap<>();
     private final PeerStatus peers;
     private long nextPollNanos;
-    private OptionalLong minOffsetMillis = OptionalLong.empty();
+    private OptionalLong medianOffsetMillis = OptionalLong.empty();
 
     public SiteClocks(ControlContext context, PeerStatus peers) {
         this.peers = peers;
@@ -42,7 +42,7 @@ public final class SiteClocks {
             return;
         }
         nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-        minOffsetMillis = computeMinOffsetMillis();
+        medianOffsetMillis = computeOffsetMillis();
         if (context.self().gatewayOnly()
                 || context.getMap().tables().values().stream().allMatch(table -> table.timeToLiveAttribute() == null)) {
             return;
@@ -59,7 +59,7 @@ public final class SiteClocks {
     }
 
     /** Uses the newest probes from each other site, however old, and needs two sites. */
-    private OptionalLong computeMinOffsetMillis() {
+    private OptionalLong computeOffsetMillis() {
         Map<String, List<WallReading>> readingsBySite = new TreeMap<>();
         for (WallReading reading : peers.getWallReadings()) {
             NodeEntry node = context.getTopology().getNode(reading.nodeId());
@@ -69,28 +69,41 @@ public final class SiteClocks {
                         .add(reading);
             }
         }
-        return readingsBySite.size() < 2
+        List<long[]> offsetsBySite =
+                readingsBySite.values().stream().map(SiteClocks::listOffsetsMillis).toList();
+        return offsetsBySite.size() < 2
                 ? OptionalLong.empty()
-                : readingsBySite.values().stream()
-                        .mapToLong(SiteClocks::computeMedianOffsetMillis)
-                        .min();
+                : OptionalLong.of(computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast()));
     }
 
-    /** Returns the lower median of the readings that are about as new as the newest one. */
-    private static long computeMedianOffsetMillis(List<WallReading> readings) {
+    /** Returns the ascending offsets of the readings that are about as new as the newest one. */
+    private static long[] listOffsetsMillis(List<WallReading> readings) {
         long newestNanos =
                 readings.stream().mapToLong(WallReading::arrivalNanos).max().orElseThrow();
-        long[] offsets = readings.stream()
+        return readings.stream()
                 .filter(reading -> newestNanos - reading.arrivalNanos() <= MAX_READING_AGE_NANOS)
                 .mapToLong(WallReading::offsetMillis)
                 .sorted()
                 .toArray();
-        return offsets[(offsets.length - 1) / 2];
+    }
+
+    /** Returns the lower median of two ascending arrays that have equal total weights, so that neither alone can raise it. */
+    private static long computeMedianOffsetMillis(long[] firstOffsets, long[] secondOffsets) {
+        int firstCount = 0;
+        int secondCount = 0;
+        long medianMillis = 0;
+        while (firstCount * secondOffsets.length + secondCount * firstOffsets.length
+                < firstOffsets.length * secondOffsets.length) {
+            medianMillis = firstOffsets[firstCount] <= secondOffsets[secondCount]
+                    ? firstOffsets[firstCount++]
+                    : secondOffsets[secondCount++];
+        }
+        return medianMillis;
     }
 
     /** See {@link Catalog#getOtherSitesWallMillis}. */
     long getOtherSitesWallMillis() {
-        return minOffsetMillis.isPresent() ? context.getNanos() / 1_000_000 + minOffsetMillis.getAsLong() : 0;
+        return medianOffsetMillis.isPresent() ? context.getNanos() / 1_000_000 + medianOffsetMillis.getAsLong() : 0;
     }
 
     public void handleRequest(int senderId, WallTimeRequest request) {
