@@ -174,21 +174,6 @@ class DelayedTableRequestTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H73: each such call is recorded, and many starve other changes of the map",
-            withExceptions = AssertionError.class)
-    void writesNoMapForAnUpdateThatChangesNothing() {
-        sendSuccessfulRequest("CreateTable", DEFINITION);
-        var catalog = scenario.cluster.listLoops().getFirst().getNodeLoop().getCatalog();
-        scenario.scheduler.runFor(SECOND);
-        long mapVersion = catalog.getVersion();
-        signRequests(1, "update");
-        api.sendSuccessfulRequest("UpdateTimeToLive", EXPIRY.formatted(false));
-        scenario.scheduler.runFor(SECOND);
-        assertThat(catalog.getVersion()).isEqualTo(mapVersion);
-    }
-
-    @Test
     void keepsAKeyRevokedAfterACopyOfItsCreation() {
         String key = "{'AccessKeyId':'WOLDFFFFFFFFFFFFFFFF'}";
         signRequests(0, "create");

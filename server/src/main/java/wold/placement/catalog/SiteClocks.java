@@ -69,8 +69,9 @@ public final class SiteClocks {
                         .add(reading);
             }
         }
-        List<long[]> offsetsBySite =
-                readingsBySite.values().stream().map(SiteClocks::listOffsetsMillis).toList();
+        List<long[]> offsetsBySite = readingsBySite.values().stream()
+                .map(SiteClocks::listOffsetsMillis)
+                .toList();
         return offsetsBySite.size() < 2
                 ? OptionalLong.empty()
                 : OptionalLong.of(computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast()));

@@ -11,6 +11,8 @@ public record ExecutedCalls(List<Entry> entries) {
     /** Limits the encoding to 7 KB. */
     private static final int MAX_ENTRY_COUNT = 512;
 
+    private static final int MAX_LOW_RATE_COUNT = 20;
+
     /** Describes the attempt that was executed. */
     record Entry(long callId, long signedSeconds, boolean isFirstAttempt) {}
 
@@ -21,6 +23,16 @@ public record ExecutedCalls(List<Entry> entries) {
                         && !(entry.isFirstAttempt()
                                 && requester.isFirstAttempt()
                                 && requester.signedSeconds() > entry.signedSeconds()));
+    }
+
+    /** Returns whether over {@link #MAX_LOW_RATE_COUNT} calls are dated within 2 s of the newest one. */
+    boolean hasHighRate() {
+        return entries.stream()
+                        .filter(entry -> Math.abs(entry.signedSeconds()
+                                        - entries.getFirst().signedSeconds())
+                                <= 2)
+                        .count()
+                > MAX_LOW_RATE_COUNT;
     }
 
     /** Also removes the calls whose signatures have expired. */

@@ -47,6 +47,9 @@ public final class MetadataClient {
     private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
     private static final long NEVER_STALE_MILLIS = Long.MAX_VALUE / 2;
     private static final int MAX_WAITING_UPDATES = 1024;
+    private static final long RECORDING_WINDOW_MILLIS = 200;
+    private static final long OVERDUE_RECORDING_WINDOW_MILLIS = 700;
+    private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(1_500);
 
     private record Update(
             @Nullable Requester requester, MapChange change, long deadlineNanos, Consumer<MapStatus> callback) {}
@@ -154,6 +157,12 @@ public final class MetadataClient {
             finishBatch(batch, statuses);
             return;
         }
+        if (changedMap.executedCalls().hasHighRate()
+                && changedMap.withExecutedCalls(currentMap.executedCalls()).equals(currentMap)
+                && !isRecordingAllowed(batch.getFirst())) {
+            retryBatch(batch, _ -> false);
+            return;
+        }
         long version = currentMap.version() + 1;
         byte[] encoded = ClusterMapCodec.encode(changedMap.withVersion(version));
         WriteAction action = WriteAction.createPut(encodeItem(version, encoded))
@@ -168,6 +177,16 @@ public final class MetadataClient {
         Digest requestId = new Digest(random.nextLong(), random.nextLong());
         Operation operation = new Operation(KEY, compiler.compileWrite(SCHEMA, action));
         sendWrite(batch, new Write(requestId, operation, version, encoded, statuses), true);
+    }
+
+    /**
+     * The loops nearest to the leader win the conditional write. Frequent writes that only record calls are therefore limited
+     * to the start of each second of cluster time, and the rest of it is reserved for changes.
+     */
+    private boolean isRecordingAllowed(Update oldestUpdate) {
+        long waitNanos = context.getNanos() + context.settings().updateTimeoutNanos() - oldestUpdate.deadlineNanos();
+        return database.getClusterMillis() % 1000
+                < (waitNanos < OVERDUE_NANOS ? RECORDING_WINDOW_MILLIS : OVERDUE_RECORDING_WINDOW_MILLIS);
     }
 
     private static MapChange.Outcome applyUpdate(Update update, ClusterMap map) {
