@@ -55,3 +55,15 @@ the vote to the candidate, which had been cut off, and whose log then replaced t
 **Test.** `voteThatACrashHasPreventedElectsNoLeader` has one case that failed without each half. The seed passes on that commit with only this change.
 
 **Cost.** After a silence of 2 s, an election can need one more request.
+
+## A follower confirms the read of a restored leader
+
+**Found by** the simulator, with seed 2,713,052 on commit 859e992: a read missed commits.
+
+**Cause.** For a read from another site, that site's voter confirms the leader's term. It did so also after a silence, while it refused the same leader's entries.
+
+**Fix.** It confirms only if it has accepted the leader's last message, and that is under 2 s old.
+
+**Test.** `RestoredLeaderTest` returned the old item before. The seed passes on that commit with only this change.
+
+**Cost.** One clock read for such a read. After a silence of 2 s, it waits for the leader's own confirmation.

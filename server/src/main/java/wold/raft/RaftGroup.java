@@ -185,6 +185,11 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
+    public boolean hasVerifiedLeader() {
+        return leader == null && follower.hasVerifiedLeader();
+    }
+
+    @Override
     public void queueAppendPrefetch() {
         loop.prefetcher.queuePrefetch(shard, true);
     }

@@ -83,4 +83,7 @@ public interface Replica {
      * voters and includes both, and this replica is not recovering. On a leader: whether there are three voters.
      */
     boolean formsMajorityWithLeader();
+
+    /** Returns whether this replica follows another one, and has evidence that it was not restored from a memory snapshot. */
+    boolean hasVerifiedLeader();
 }

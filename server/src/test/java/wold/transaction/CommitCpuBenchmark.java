@@ -463,6 +463,11 @@ final class CommitCpuBenchmark {
         public boolean formsMajorityWithLeader() {
             return true;
         }
+
+        @Override
+        public boolean hasVerifiedLeader() {
+            return true;
+        }
     }
 
     /** Discards every write. */

@@ -73,6 +73,13 @@ public final class Follower {
         return !hasCaughtUp && group.getCommitIndex() < catchUpIndex;
     }
 
+    /** Returns whether the leader has had no silence since its last accepted message, which could hide its restore. */
+    public boolean hasVerifiedLeader() {
+        return sourceId != NO_NODE
+                && !isLeaderUnverified
+                && loop.context.clock().getNanos() - messageClockNanos <= RollbackDetector.MIN_GAP_NANOS;
+    }
+
     public boolean isReceivingSnapshot() {
         return snapshotReceiver != null;
     }

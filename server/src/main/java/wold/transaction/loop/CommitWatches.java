@@ -41,7 +41,7 @@ public final class CommitWatches {
         if (watch.confirmsTerm()
                 && !(replica.getTerm() == watch.position().term()
                         && replica.formsMajorityWithLeader()
-                        && replica.getLeaderId() != services.context.nodeId())) {
+                        && replica.hasVerifiedLeader())) {
             return first;
         }
         PendingWatch pending = new PendingWatch(gatewayId, watch);
