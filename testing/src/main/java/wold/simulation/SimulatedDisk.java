@@ -33,6 +33,7 @@ final class SimulatedDisk implements Disk {
     long lowFreeBytes;
 
     boolean failNextSync;
+    long totalWrittenBytes;
 
     /** Whether a node has completed its start on the current contents. */
     boolean isFormatted;
@@ -201,6 +202,7 @@ final class SimulatedDisk implements Disk {
         public void write(ByteBuffer source, long offset) {
             reachOperation("disk.write");
             int length = source.remaining();
+            totalWrittenBytes += length;
             if (space == Space.EXHAUSTED && length > 0 && offset + length > file.getSize()) {
                 file.writeBytes(source, Math.toIntExact(offset), scheduler.random.nextInt(length));
                 checkFreeSpace();

@@ -38,6 +38,9 @@ final class SimulatedMachine {
     /** The CPU time of a step of the commit protocol, such as a vote or a decision. At 0, work takes no time. */
     long stepCostNanos;
 
+    /** The time for which each byte that a checkpoint or a merge writes occupies their thread, with its wait for a core. */
+    long checkpointByteCostNanos;
+
     /** Changes the settings of the processes that start from now on. */
     UnaryOperator<NodeSettings> adjustSettings = UnaryOperator.identity();
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.node.Node;
 import wold.node.NodeEnvironment;
@@ -78,9 +79,9 @@ final class SimulatedProcess {
                 machine.marker,
                 byteCount -> MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]),
                 _ -> {},
-                new SerialExecutor(),
-                new SerialExecutor(),
-                new SerialExecutor(),
+                new SerialExecutor(() -> 0),
+                new SerialExecutor(() -> machine.checkpointByteCostNanos),
+                new SerialExecutor(() -> 0),
                 task -> scheduleTask(drawDiskLatency(), () -> runInBackground(task)),
                 () -> {});
         var environment = new NodeEnvironment(
@@ -266,23 +267,36 @@ final class SimulatedProcess {
         };
     }
 
-    /** One thread that waits for the disk before each task. */
+    /** One thread that waits for the disk before each task. The bytes that a task writes can delay the next one. */
     private final class SerialExecutor implements Executor {
         private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+        private final LongSupplier byteCostNanos;
+        private long busyUntilNanos;
+
+        SerialExecutor(LongSupplier byteCostNanos) {
+            this.byteCostNanos = byteCostNanos;
+        }
 
         @Override
         public void execute(Runnable task) {
             tasks.add(task);
             if (tasks.size() == 1) {
-                scheduleTask(drawDiskLatency(), this::runFirstTask);
+                scheduleFirstTask();
             }
         }
 
+        private void scheduleFirstTask() {
+            scheduleTask(Math.max(0, busyUntilNanos - scheduler.getNanos()) + drawDiskLatency(), this::runFirstTask);
+        }
+
         private void runFirstTask() {
+            long previousWrittenBytes = machine.disk.totalWrittenBytes;
             runInBackground(tasks.getFirst());
+            busyUntilNanos = scheduler.getNanos()
+                    + (machine.disk.totalWrittenBytes - previousWrittenBytes) * byteCostNanos.getAsLong();
             tasks.removeFirst();
             if (!tasks.isEmpty()) {
-                scheduleTask(drawDiskLatency(), this::runFirstTask);
+                scheduleFirstTask();
             }
         }
     }

@@ -7,6 +7,7 @@ import static wold.simulation.Scheduler.SECOND;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import wold.expression.ExpressionCompiler;
@@ -21,6 +22,7 @@ import wold.item.TableDefinition;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
 import wold.node.NodeSettings;
+import wold.storage.environment.StorageSettings;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
 
@@ -79,15 +81,23 @@ final class OpenLoad {
 
     /** With {@code failsOver}, clients skip stopped machines, and resend a request whose outcome is unknown. */
     OpenLoad(int nodesPerSite, int itemCount, boolean failsOver) {
+        // With the simulator's usual write buffer, checkpoints would be the bottleneck.
+        this(nodesPerSite, itemCount, failsOver, (_, storage) -> storage.withMemoryBytes(32 << 20));
+    }
+
+    OpenLoad(
+            int nodesPerSite,
+            int itemCount,
+            boolean failsOver,
+            BiFunction<SimulatedMachine, StorageSettings, StorageSettings> adjustStorage) {
         this.failsOver = failsOver;
         this.itemCount = itemCount;
         var simulation = new Simulation(scheduler, SimulationSettings.createStandard(nodesPerSite, SHARD_COUNT, 1, 1));
         cluster = simulation.cluster;
-        // With the simulator's usual write buffer, checkpoints would be the bottleneck.
         cluster.machines.forEach(machine -> machine.adjustSettings = settings -> new NodeSettings(
                 settings.transport(),
                 settings.forwarding(),
-                settings.storage().withMemoryBytes(32 << 20),
+                adjustStorage.apply(machine, settings.storage()),
                 settings.raft(),
                 settings.transaction(),
                 settings.placement()));

@@ -7,8 +7,10 @@ import static wold.simulation.Scheduler.SECOND;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.raft.RaftHost;
 import wold.simulation.OpenLoad.Phase;
+import wold.storage.environment.StorageSettings;
 
 /** Load control under the simulator's CPU cost model. Times are virtual. */
 class OverloadTest {
@@ -44,6 +46,19 @@ class OverloadTest {
 
         assertThat(overload.getGoodputPerSecond()).isBetween(1.0 * sustainedRate, 1.5 * sustainedRate);
         assertThat(recovered.getOnTimeShare()).isGreaterThanOrEqualTo(0.999);
+    }
+
+    @Test
+    void recoversOnAStarvedCheckpointThreadBeforeTheFirstMerges() {
+        assertRecoveryOnAStarvedCheckpointThread(8 * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H2: merges take over half of the starved thread whose checkpoints pace the writes",
+            withExceptions = AssertionError.class)
+    void recoversOnAStarvedCheckpointThreadDuringMerges() {
+        assertRecoveryOnAStarvedCheckpointThread(32 * SECOND);
     }
 
     @Test
@@ -87,5 +102,34 @@ class OverloadTest {
         assertThat(phase.refusalCount).isPositive();
         assertThat(phase.unrelatedRefusalCount).isZero();
         assertThat(phase.getOnTimeShare()).isGreaterThan(0.7);
+    }
+
+    /** The leader's checkpoints alone sustain 1.7 times the base rate. Its merges start after about 25 s of overload. */
+    private static void assertRecoveryOnAStarvedCheckpointThread(long overloadNanos) {
+        int baseRate = 300;
+        // The leader needs the page size and the fan-in of a real node, since they determine the steps of a merge.
+        var load = new OpenLoad(
+                1,
+                2,
+                /* failsOver= */ false,
+                (machine, storage) -> machine.site == Scenario.SITE_A
+                        ? new StorageSettings(
+                                256 << 20,
+                                4 << 20,
+                                storage.checkpointIntervalNanos(),
+                                4 << 20,
+                                StorageSettings.DEFAULT.logBlockBytes(),
+                                storage.reserveBytes(),
+                                /* trustDisk= */ false)
+                        : storage.withMemoryBytes(32 << 20));
+        load.usePuts(2048);
+        load.slowMachine.checkpointByteCostNanos = 400;
+        load.runPhase(baseRate, 4 * SECOND);
+        load.runPhase(4 * baseRate, overloadNanos);
+        load.runPhase(baseRate, 2 * SECOND);
+        Phase recovered = load.runPhase(baseRate, 4 * SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(recovered.getOnTimeShare()).isGreaterThanOrEqualTo(0.99);
     }
 }

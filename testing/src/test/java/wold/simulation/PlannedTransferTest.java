@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.history.Condition;
 import wold.history.Mutation;
 import wold.transaction.protocol.Result;
@@ -23,6 +24,19 @@ class PlannedTransferTest {
     @Test
     void answersEveryWriteWithoutAnIdDuringAShutdown() {
         assertThat(transferUnderLoad(10, 1)).hasSize(WRITE_COUNT).hasOnlyElementsOfType(Result.Written.class);
+    }
+
+    @Test
+    void answersEveryWriteWithoutAnIdIfTheTargetSyncsWithin100Millis() {
+        assertNoOutcomeIsUnknown(25, 50, 75, 95);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H72: the target campaigns before its sync ends, so the old leader never learns of the last commits",
+            withExceptions = AssertionError.class)
+    void answersEveryWriteWithoutAnIdIfTheTargetSyncsSlowly() {
+        assertNoOutcomeIsUnknown(230, 250, 270, 290, 310, 330, 350, 370);
     }
 
     @Test
@@ -45,6 +59,39 @@ class PlannedTransferTest {
         assertThat(transferUnderLoad(1, 4)).hasAtLeastOneElementOfType(Result.Written.class);
     }
 
+    /**
+     * Unlike a shutdown, a return to the preferred site repeats an aborted transfer only after 5 s. The values of
+     * {@code restartDelayMillis} start the transfer in different thirds of the leader's sync.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 2_500, 3_000})
+    void returnsLeadershipAtTheFirstAttemptFromALeaderWithASlowDisk(int restartDelayMillis) {
+        SimulatedMachine preferredLeader = scenario.getLeader(Scenario.COORDINATOR_SHARD);
+        Scenario.killMachine(preferredLeader);
+        scenario.scheduler.runFor(2 * SECOND);
+        scenario.getLeader(Scenario.COORDINATOR_SHARD).extraDiskLatencyNanos = 1_500 * MILLISECOND;
+        var _ = scheduleWrites(Scenario.SITE_B, 20);
+        scenario.scheduler.runFor(restartDelayMillis * MILLISECOND);
+        preferredLeader.startProcess();
+        scenario.scheduler.runFor(7 * SECOND);
+
+        assertThat(scenario.getLeader(Scenario.COORDINATOR_SHARD)).isEqualTo(preferredLeader);
+    }
+
+    /** Runs one scenario per duration, since the result depends on the phase of the target's sync at the transfer. */
+    private static void assertNoOutcomeIsUnknown(long... targetSyncMillis) {
+        for (long syncMillis : targetSyncMillis) {
+            var test = new PlannedTransferTest();
+            test.scenario
+                    .cluster
+                    .listSite(Scenario.SITE_B)
+                    .forEach(machine -> machine.extraDiskLatencyNanos = syncMillis * MILLISECOND);
+            assertThat(test.transferUnderLoad(1, 1).stream().filter(Result.Unknown.class::isInstance).count())
+                    .as("unknown outcomes with syncMillis=%d", syncMillis)
+                    .isZero();
+        }
+    }
+
     private long getHighestTerm() {
         return scenario.simulation.inspector.listReplicas(Scenario.COORDINATOR_SHARD).stream()
                 .mapToLong(replica -> replica.status().term())
@@ -64,6 +111,15 @@ class PlannedTransferTest {
                 () -> leader.getProcess()
                         .loops
                         .forEach(loop -> loop.getNodeLoop().getRaft().beginShutdown()));
+        List<Result> results = scheduleWrites(SITE_A, writeIntervalMillis);
+        scenario.scheduler.runFor(4 * SECOND);
+
+        assertThat(scenario.getLeader(Scenario.COORDINATOR_SHARD)).isNotEqualTo(leader);
+        return results;
+    }
+
+    /** Returns the list that receives the results. */
+    private List<Result> scheduleWrites(int site, long writeIntervalMillis) {
         List<Result> results = new ArrayList<>();
         for (int index = 0; index < WRITE_COUNT; index++) {
             var operation = scenario.client.model.createOperation(
@@ -72,12 +128,9 @@ class PlannedTransferTest {
                     false);
             scenario.cluster.connectClient(
                     index * writeIntervalMillis * MILLISECOND,
-                    Scenario.selectSite(SITE_A),
+                    Scenario.selectSite(site),
                     loop -> loop.getDatabase().writeItem(null, operation, results::add));
         }
-        scenario.scheduler.runFor(4 * SECOND);
-
-        assertThat(scenario.getLeader(Scenario.COORDINATOR_SHARD)).isNotEqualTo(leader);
         return results;
     }
 }

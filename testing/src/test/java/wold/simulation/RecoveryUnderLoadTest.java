@@ -7,6 +7,7 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -37,6 +38,19 @@ class RecoveryUnderLoadTest {
 
         assertThat(overload.refusalCount).isPositive();
         assertThat(recovered.getOnTimeShare()).isGreaterThanOrEqualTo(0.99);
+    }
+
+    @Test
+    void recoversWithinTenSecondsOfARestartOfAllNodesWithCompiledCode() {
+        assertRecoveryAfterRestart(SimulatedMachine::startProcess);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H1: one node takes all leaders while its compilers take half of its core",
+            withExceptions = AssertionError.class)
+    void recoversWithinTenSecondsOfARestartOfAllNodesThatCompileOnOneCore() {
+        assertRecoveryAfterRestart(CompilerModel::startProcess);
     }
 
     @Test
@@ -100,6 +114,20 @@ class RecoveryUnderLoadTest {
         load.scheduler.runFor(2 * SECOND);
         load.slowMachine.maxIterationNanos = STARVED_ITERATION_NANOS;
         assertGoodputHolds(load);
+    }
+
+    /** Allows 2 s for the first commit, and 10 s from then on. */
+    private static void assertRecoveryAfterRestart(Consumer<SimulatedMachine> startProcess) {
+        int ratePerSecond = 450;
+        var load = new OpenLoad(1, 25, /* failsOver= */ true);
+        load.runPhase(ratePerSecond, 2 * SECOND);
+        load.cluster.machines.forEach(Scenario::killMachine);
+        load.cluster.machines.forEach(startProcess);
+        load.runPhase(ratePerSecond, 12 * SECOND);
+        Phase recovered = load.runPhase(ratePerSecond, 2 * SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(recovered.getOnTimeShare()).isGreaterThanOrEqualTo(0.99);
     }
 
     private static OpenLoad createLoadWithoutSiteA() {
