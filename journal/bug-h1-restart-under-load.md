@@ -39,5 +39,16 @@ which would turn a slow recovery into a permanent overload.
 
 **Cost.** A single restarted node that lags only for its compilers keeps the leaders that it has received, if it is its site's only node.
 
-**Tests.** `CompilerTimeAccountTest`, which fails without the credit. No test shows the first cause, because the simulator has no compiler.
+**Tests.** `CompilerTimeAccountTest`, which fails without the credit.
 `RecoveryUnderLoadTest.recoversFromRestartOfAllNodesOnceTheirCpuCostIsNormal` requires a recovery after 10 s at ten times the CPU cost.
+
+`recoversWithinTenSecondsOfARestartOfAllNodesThatCompileOnOneCore` is expected to fail, with 76% on time after 12 s. The simulator has no compiler, so `CompilerModel` applies the
+measurements above: 15 CPU seconds of compilation, which get half of the core or whatever the loop leaves, and steps that cost up to 60% more until then. Its control has no compilers, and passes.
+
+| transactions of 25 items | 99% are on time again after, without the model | with it |
+| --- | --- | --- |
+| 250/s | under 2 s | under 2 s |
+| 350/s | under 2 s | 20 s |
+| 450/s, as in the test | under 2 s | 30 s |
+
+The test thus shows that one node takes all leaders at a rate that it cannot yet serve. It would not notice a change of the JVM's options; that needs new measurements for the model.

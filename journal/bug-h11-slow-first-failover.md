@@ -37,6 +37,16 @@ A leader was then paused. Its successor led all of its shards within 2 s, 40% we
 **Still open.** Each step still waits for an iteration. With up to 600 ms per iteration, eight runs took 10.1 to 18.9 s, and with 800 ms, 14.6 to 28.0 s.
 Without a fault they took 3.8 to 9.4 s and 5.2 to 10.6 s. A round trip then approaches the request timeout of 2 s.
 
+**Failed attempts for that case,** with 20 runs each. The cells have the median and the range. None was kept, because none committed within 10 s at 800 ms, where the election alone takes at least 7 s.
+
+| attempt | commit at 600 ms (s) | commit at 800 ms (s) | leaders elected at 800 ms (s) |
+| --- | --- | --- | --- |
+| none | 11.9 (9.1 to 26.0) | 23.6 (14.5 to 39.4) | 10.3 (9.0 to 31.8) |
+| A starved iteration advances the election's clock by up to 1 s | 12.4 (9.3 to 30.2) | 17.9 (12.1 to 47.1) | 10.6 (7.9 to 42.0) |
+| The failure detector counts up to 1 s of repeated long iterations | 11.8 (9.6 to 25.5) | 19.3 (12.8 to 33.9) | 8.9 (7.0 to 12.2) |
+| The request timeout grows with the lag, to 5 s | 12.6 (9.2 to 19.1) | 15.9 (12.7 to 24.4) | 10.0 (8.4 to 12.4) |
+| All three | 11.2 (8.3 to 19.2) | 14.4 (11.3 to 24.4) | 9.1 (7.5 to 16.1) |
+
 **Cost.** A ballot has one more byte. On a lagging loop, also just after a pause, a lost message is resent after up to 1 s, and a first attempt holds its marks for up to 1.75 s.
 
 **Tests.** `DegradedMajorityTest.commitsOnStarvedMachinesAfterALeaderIsIsolated` and `electsLeadersOnStarvedMachinesAfterALeaderIsIsolated`.

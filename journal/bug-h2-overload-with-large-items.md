@@ -22,8 +22,19 @@ Large items grow the store fastest. This was read from the metrics and the code,
 The last two figures of the third row's runs have another cause: the leader shed its shards to an equally starved node that had not compiled the leader's code.
 
 **Still open.** As the overload ended, the last two runs fell to 976 and 388/s for 4 s, and in the second 30% were still late in the next 4 s. The run before the fix had 632/s there.
-The likely cause is the first merges, which share the checkpoint's thread and its low priority. That was not traced, and no test shows it. The failed attempt above, which used a
-second thread, had one such period of 906/s, and was not tried together with the fix.
+The failed attempt above, which used a second thread, had one such period of 906/s, and was not tried together with the fix.
+
+The cause is the merges, which start after 16 checkpoints, and share the checkpoint's thread and its niceness of 12. A JFR profile showed that, in runs without TLS, with the `wold` client
+and with an overload of 72 or 80 s. Goodput fell when the first merges appeared, and they then had about 60% of that thread's samples. Each row is one run, in commits/s for each 4 s.
+
+| the busy process | niceness | before the merges | with them | after the overload, at 1,500/s |
+| --- | --- | --- | --- | --- |
+| is in the node's scheduler group | 12 | 2,064 to 2,729 | 1,082 to 2,135 | 80% on time over 20 s, and not rising |
+| the same; **attempt, not kept** | 5 | 2,170 to 3,075 | 1,546 to 4,078 | 98% on time |
+| is in another group, where niceness does not count | 12 | 3,110 to 4,762 | 3,409 to 4,920 | 99.8% on time |
+
+A lower niceness only raises the rate at which this happens, and takes CPU from the loops of every node with few cores. That cost was not measured.
+Deferring merges was not tried: at four times the widest merge, checkpoints stop altogether.
 
 **Other runs,** before the fix, and once each:
 
@@ -39,3 +50,5 @@ Such a transaction writes 7 KB of log. A slow disk thus bounds the rate, but a h
 
 **Tests.** `GarbageSamplingTest` had 1,024 reads in one step without the fix. `OverloadTest.holdsTheRateThatASlowDiskSustainsUnderOverloadWithLargeItems`
 guards the rate on a slow disk, and passed before the fix too.
+`recoversOnAStarvedCheckpointThreadDuringMerges` is expected to fail, with 75% on time. It charges the leader's checkpoint thread for each byte that it writes.
+Its control ends the overload before the first merges, and passes. Goodput also recovers in that model if merges run on an executor that is not charged.

@@ -19,5 +19,9 @@ the target campaigned, and the shard had no leader for 2 s each time. The deadli
 `needsOneElectionIfEveryDiskIsSlow` failed before, and that tester's three scripts pass. A target that never campaigns now freezes the log for 0.6 s instead of 0.3 s.
 
 **A third,** found by the next model tester: with syncs of 700 ms on the leader, that deadline passed before any order. Until the first order it is now the election timeout.
-Its script, `slow_leader_aborts_transfer`, passes, though with 64 answers of status 500. `transfersFromALeaderWithASlowDisk` also passes without
-this change, so no test guards it. No later entry could commit before that sync anyway.
+Its script, `slow_leader_aborts_transfer`, passes, though with 64 answers of status 500. No later entry could commit before that sync anyway.
+`returnsLeadershipAtTheFirstAttemptFromALeaderWithASlowDisk` fails in two of its three cases without this change. `transfersFromALeaderWithASlowDisk` passes either way:
+a shutdown repeats an aborted transfer at once, and a simulated sync covers every write until its end, so the wait is often shorter than the sync.
+
+**Still open.** `answersEveryWriteWithoutAnIdIfTheTargetSyncsSlowly` is expected to fail: with syncs of 230 ms, 60 of 1,000 writes have an unknown outcome. Its control passes with syncs of up to 95 ms.
+The leader could withhold the order until its written entries have committed. That was not built, because it changes the same deadlines that caused the three regressions.

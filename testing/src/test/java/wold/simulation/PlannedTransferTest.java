@@ -33,7 +33,8 @@ class PlannedTransferTest {
 
     @Test
     @ExpectedToFail(
-            value = "H72: the target campaigns before its sync ends, so the old leader never learns of the last commits",
+            value =
+                    "H72: the target campaigns before its sync ends, so the old leader never learns of the last commits",
             withExceptions = AssertionError.class)
     void answersEveryWriteWithoutAnIdIfTheTargetSyncsSlowly() {
         assertNoOutcomeIsUnknown(230, 250, 270, 290, 310, 330, 350, 370);
@@ -86,7 +87,9 @@ class PlannedTransferTest {
                     .cluster
                     .listSite(Scenario.SITE_B)
                     .forEach(machine -> machine.extraDiskLatencyNanos = syncMillis * MILLISECOND);
-            assertThat(test.transferUnderLoad(1, 1).stream().filter(Result.Unknown.class::isInstance).count())
+            assertThat(test.transferUnderLoad(1, 1).stream()
+                            .filter(Result.Unknown.class::isInstance)
+                            .count())
                     .as("unknown outcomes with syncMillis=%d", syncMillis)
                     .isZero();
         }
