@@ -18,4 +18,8 @@
 **Cost.** A transfer whose messages are all lost, to a node that still answers pings, holds its window for 120 s instead of 10 s.
 
 **Open.** If one message takes over 2 s and the stamps share its connection, that is a silence, and the follower drops it. The rule guards against a restored leader (L3), so it
-stays. `completesIfEachChunkTakesThreeSeconds` is expected to fail.
+stays. `completesIfEachChunkTakesThreeSeconds` and `completesALogBacklogIfEachAppendTakesThreeSeconds` are expected to fail.
+
+**Failed attempt.** The follower stored an unverified leader's chunks, and demanded the echo only for the last one, which installs the snapshot. The snapshot then
+completed, and `MemorySnapshotTest` passed, but a log backlog still had not arrived after 600 s. Appends cannot be exempted, because a restored leader's entries are what the rule refuses.
+The change was dropped: it fixed only one of the two ways to catch up, and let such a leader replace a running transfer.

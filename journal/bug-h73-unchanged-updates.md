@@ -19,6 +19,8 @@ Simulated for 20 s at 50 calls per second, with ten key creations at the distant
 | 33, before | 7 | 4.3 s | 266 |
 | 33, after | 0 | 0.7 s | 117 |
 
+Six real nodes answered all of 750 such calls at that rate, and created each of seven keys within 0.9 s.
+
 **Failed attempts.** One window for all recording writes made calls fail at 20 per second. No limit for overdue writes starved the changes again at 33 loops.
 So did a threshold of 40 calls, at 20 per second.
 

@@ -58,3 +58,13 @@ They are no longer recorded, so a delayed attempt of one can create an empty tab
 
 That exemption at first covered keys too, so a late attempt recreated a revoked id (`refused_creation_recreates_revoked_key`, by the next model tester).
 `keepsAKeyRevokedAfterACopyOfARefusedCreation` failed before, and the script passes.
+
+## A pause beside a suspension (open)
+
+**Found by** simulator seed 2,735,883 on 859e992. Two sites were suspended for 330 ms while the gateway was paused, so their cluster time and their wall clocks lagged the gateway's.
+The new table's activation, 2,827 ms, preceded the stamp of the waiting `DeleteTable`, 3,130 ms, which deleted it.
+
+**Rejected on paper.** Refusing a change that has waited for over 500 ms leaves the shorter pauses. Comparing its stamp with the time at which the node learned
+the table's id gives 503 to current requests at a gateway whose map is old.
+
+**Test.** `keepsNewerTableAfterAPauseThatFollowsASuspensionOfAllOtherNodes` is expected to fail. It passes without the suspension.

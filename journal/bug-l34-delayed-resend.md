@@ -65,6 +65,9 @@ model tester of that check). It then became the lower median. `followsNoMinority
 | With two nodes per site, one lagging node was its site's median, so one in each of two sites let 16 of 16 resends apply twice | One lower median of both other sites' readings, with equal weight for each site | `appliesOnceIfOneNodeInEachOfTwoSitesLags` |
 | After a pause of 20 s, the probes that had waited in the sockets lowered the readings, and a write dated 370 s back was accepted | A probe that is over 2 s old in cluster time replaces no reading | `FailureDetectorTest.keepsTheWallReadingDespiteProbesThatWaitedDuringOwnPause` |
 
+On six real nodes, of which two in different sites lagged by 370 s, both refused writes with their own date, and the others accepted current ones.
+One was then paused for 20 s, and refused all 212 writes of the next 5 s.
+
 **Cost.** A site whose clocks are all ahead stops another site's writes together with one such clock in the third. Before, that took a majority there.
 
 **Open.** A lagging node beside a lagging site sees what a correct node sees beside one site that is ahead, and must serve (`appliesOnceIfANodeAndAnotherSiteLag`).

@@ -85,22 +85,34 @@ class SlowLinkTest {
 
     @Test
     void sendsALogBacklogOnce() {
+        sendLogBacklog(1_000, 120_000);
+
+        assertThat(largeAppendCount).isEqualTo(4 * 10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H55: a follower drops an append that arrives after 2 s without a message of the leader's node",
+            withExceptions = AssertionError.class)
+    void completesALogBacklogIfEachAppendTakesThreeSeconds() {
+        sendLogBacklog(3_000, 360_000);
+    }
+
+    private void sendLogBacklog(int appendMillis, int timeoutMillis) {
         TestCluster cluster = TestCluster.startCluster(3, 3, 4, RaftSettings.DEFAULT);
         cluster.getNode(3).crash();
         cluster.runFor(1_000);
         cluster.appendCommands(10, RaftSettings.DEFAULT.maxAppendBytes());
         cluster.runFor(1_000);
         cluster.getNode(2).crash();
-        limitLinkRate(cluster, 1_000);
+        limitLinkRate(cluster, appendMillis);
 
         cluster.getNode(3).start();
         cluster.runFor(1_000);
         cluster.runUntil(
-                120_000,
+                timeoutMillis,
                 () -> cluster.getNode(3).stateMachines.values().stream()
                         .allMatch(stateMachine -> stateMachine.commandCount == 10));
-
-        assertThat(largeAppendCount).isEqualTo(4 * 10);
     }
 
     @Test

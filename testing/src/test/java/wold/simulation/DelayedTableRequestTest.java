@@ -134,6 +134,46 @@ class DelayedTableRequestTest {
     }
 
     @Test
+    void keepsNewerTableAfterAPauseThatFollowsALossOfPings() {
+        assertNewerTableRemainsAfterSuspension(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L17: suspended nodes stamp the creation with a cluster time that lags the paused gateway's",
+            withExceptions = AssertionError.class)
+    void keepsNewerTableAfterAPauseThatFollowsASuspensionOfAllOtherNodes() {
+        assertNewerTableRemainsAfterSuspension(900);
+    }
+
+    /** The gateway stamps a deletion and pauses before its time has reached another node. All dates are equal. */
+    private void assertNewerTableRemainsAfterSuspension(long suspensionMillis) {
+        signRequests(0, null);
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        SimulatedMachine gateway = scenario.cluster.listSite(Scenario.SITE_C).getFirst();
+        scenario.cluster.network.partitions.add((sender, _) -> sender.equals(gateway));
+        scenario.cluster
+                .listMachines(machine -> !machine.equals(gateway))
+                .forEach(machine -> machine.getProcess().suspendFor(suspensionMillis * Scheduler.MILLISECOND));
+        scenario.scheduler.runFor(900 * Scheduler.MILLISECOND);
+        long arrivalNanos = scenario.scheduler.getNanos();
+        gateway.getProcess().pauseFor(2 * SECOND);
+        sendSuccessfulRequest("DeleteTable", TABLE);
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        sendSuccessfulRequest("PutItem", "{'TableName':'orders','Item':{'k':{'N':'1'}}}");
+        scenario.cluster.network.partitions.clear();
+        scenario.scheduler.runFor(gateway.getProcess().getRemainingPauseNanos() + 500 * Scheduler.MILLISECOND);
+
+        api.fixedLoop = gateway.getProcess().loops.getFirst();
+        var response = api.sendDelayedRequest(
+                "DeleteTable", TABLE, (scenario.scheduler.getNanos() - arrivalNanos) / Scheduler.MILLISECOND);
+
+        assertThat(api.sendRequest("Scan", TABLE).path("Items").size())
+                .as("item count after response=%s", response)
+                .isOne();
+    }
+
+    @Test
     void keepsExpiryDisabledAfterACopyOfTheRequestThatEnabledIt() {
         sendSuccessfulRequest("CreateTable", DEFINITION);
         signRequests(0, "enable");
