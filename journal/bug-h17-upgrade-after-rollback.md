@@ -31,6 +31,11 @@ on that release. Both scripts pass, as do the two above and those of L46.
 **Open.** After a second rollback and a reboot, a log without a new highest term equals an old copy from the first rollback, which must not vote.
 `CommitWitnessTest.discardsAPositionAfterASecondRollbackToFormat1AndAReboot` and its variant for format 2 are expected to fail.
 
+**Failed attempt** at that case. Without a marker, a disk identity that differs from the last conversion's counted as the proof. Both tests then passed, and the row
+"intermediate copy with its witness" discarded a committed position. The two inputs differ only in a term between the first and the highest, and in a random number.
+Each start after a reboot draws a new identity, and a conversion sees only the last one, so an unknown identity can also be that of a copy. Earlier releases log no wall time that would
+order the two. A copy of their files can have new modification times, and an idle shard logs nothing by which a second rollback would differ from the first.
+
 **Rejected.** Letting all voters agree on the rollback. One that has acted on the agreement no longer shows it, so a crash could strand the others.
 
 **Tests.** `UpgradeRollbackTest.upgradeServesAfterASecondRollbackToTheSameCopies` fails without the second proof. `ConversionFileTest` covers the stored record;

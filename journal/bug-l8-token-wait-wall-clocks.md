@@ -62,10 +62,25 @@ fails. The map grows by about 20 bytes for each of up to 1,024 names.
 
 **Cost.** One log entry per shard and restore. After any restore in an upgraded cluster, the status of a commit from before the upgrade is 500 until it expires.
 
-## Still open
+## Deletions and restores that the map lacks
 
-- With `--skip-token-wait`, a plain write's retry applies twice if its table has no tombstone: 1,024 other tables were deleted since
-  (`TableDeletionsTest.keepsTheOriginalIdAfterAnyNumberOfDeletions`), or an earlier release deleted it (`keepsTheOriginalIdOfATableThatAnEarlierReleaseDeleted`).
-  Identifying plain writes by the table's name would miss the records of earlier releases.
-- Release 0.2.0 did not mark restored tables. If it renamed one, and an upgrade, a backup and a restore under the first name in another cluster all follow
-  within the resend window, nothing waits (`UpgradeTest.waitsForTokensBeforeRenamingATableOfAnEarlierRelease`). Waiting would delay every renamed copy of an upgraded table.
+**Found by** a review of that fix. Real processes then showed both cases of an upgrade from 0.2.0: a retry with one invocation id added 1 to an item twice.
+
+- With `--skip-token-wait`, a table without a tombstone gave its successor no original id. Either an earlier release had deleted it, or 1,024 other names were deleted since.
+  A restore's state table counts among those, and its staging table does not.
+- Release 0.2.0 did not mark restored tables. A backup after the upgrade therefore claimed that a renamed table never had another name, and its restore did not wait.
+
+**Fix.** The id cannot be recovered, so the restore waits. Each tombstone has its cluster time, and the map keeps that of the last evicted one. After an upgrade, the controller
+records its own time there. For 22 minutes after that time, `PublishTables` refuses a table unless its backup is of the name's last tombstone. The check is part of the map's
+change, so no eviction can come between them. `restore` then waits as without the option. In the same period, `DescribeTable` marks the tables of earlier releases, and a backup
+records that their history is unknown.
+
+**Rejected.** Identifying plain writes by the table's name would miss the records of earlier releases. Status 500 for each retry without a record would miss a first attempt that a proxy
+repeats, and refuse every write of an SDK that does not number its attempts. Keeping every recent tombstone would leave the map's size unbounded.
+
+**Tests.** `RestoredTableResendTest.publishesNoTableWhoseRecentTombstoneWasEvicted`, `CatalogTest.distrustsTheTablesOfAnEarlierReleaseFor22MinutesAfterTheUpgrade` and both cases of
+`UpgradeTest.waitsForTokensBeforeRenamingATableOfAnEarlierRelease` fail without the fix. `TableDeletionsTest` has the bounds, in place of two tests that expected the lost id.
+`RestoredTableResendTest.refusesARevertedWriteUntilItsOutcomeExpires` replaces the test of a second evaluation's expiry.
+
+**Cost.** A restore that ends within 22 minutes of an upgrade or of an evicted deletion can take 22 minutes despite `--skip-token-wait`, also for an old backup or an export, and counts its items twice.
+A backup from that period makes each renamed copy of an upgraded table wait, unless the option is given. Map format 3 grows by up to 9 bytes per tombstone, and an upgrade writes the map once.

@@ -39,6 +39,7 @@ final class FakeDatabase implements Database {
 
     Consumer<List<Row>> onPageRead = _ -> {};
     int scannedRowCount;
+    long clusterMillis;
 
     private final Executor delay;
     private final Map<Digest, Result> resultByRequestId = new HashMap<>();
@@ -49,7 +50,7 @@ final class FakeDatabase implements Database {
 
     @Override
     public long getClusterMillis() {
-        return 0;
+        return clusterMillis;
     }
 
     @Override

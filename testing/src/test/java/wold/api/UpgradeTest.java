@@ -6,12 +6,13 @@ import static software.amazon.awssdk.services.dynamodb.model.AttributeValue.from
 import static software.amazon.awssdk.services.dynamodb.model.AttributeValue.fromS;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,14 +21,11 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.SdkBytes;
@@ -96,32 +94,45 @@ class UpgradeTest {
         }
     }
 
-    /** Nothing in the data of release 0.2.0 shows whether a restore gave {@code accounts} its name. */
-    @Test
-    @ExpectedToFail(value = "L8: release 0.2.0 did not mark restored tables", withExceptions = AssertionError.class)
-    void waitsForTokensBeforeRenamingATableOfAnEarlierRelease() throws Exception {
+    /** Nothing in the data of release 0.2.0 shows whether it restored {@code accounts} from a table that it then deleted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForTokensBeforeRenamingATableOfAnEarlierRelease(boolean skipsTokenWait) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
             extractArchive(2);
-            try (LocalCluster _ = LocalCluster.start(directory, LocalClusterOptions.DEFAULT)) {
+            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
+                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
                 Path backup = directory.resolve("backup");
-                runCommand("backup", "--table=accounts", "--output=" + backup);
-                var restore = new FutureTask<>(
-                        () -> runCommand("restore", "--table=accounts:original", "--input=" + backup), true);
-                Thread thread = Thread.ofPlatform().daemon().start(restore);
-                boolean isPublished = thread.join(Duration.ofSeconds(60)) && restore.get();
-                thread.interrupt();
-                assertThat(isPublished).isFalse();
+                var log = new StringWriter();
+                assertThat(runCommand(log, "backup", "--table=accounts", "--output=" + backup))
+                        .isZero();
+                Thread restore = Thread.ofPlatform()
+                        .daemon()
+                        .start(() -> runCommand(
+                                log,
+                                "restore",
+                                "--table=accounts:original",
+                                "--input=" + backup,
+                                "--skip-token-wait=" + skipsTokenWait));
+                try {
+                    while (restore.isAlive() && !log.toString().contains("Waiting")) {
+                        Thread.sleep(50);
+                    }
+                    assertThat(log.toString()).containsPattern("Waiting 1[23][0-9][0-9] s");
+                    assertThat(client.listTables().tableNames()).doesNotContain("original");
+                } finally {
+                    restore.interrupt();
+                    restore.join();
+                }
             }
         }
     }
 
-    private void runCommand(String command, String tableOption, String directoryOption) {
-        int exitCode = Main.createCommandLine()
-                .execute(command, "--cluster=" + directory.resolve("cluster.json"), tableOption, directoryOption);
-        if (exitCode != 0) {
-            throw new IllegalStateException("command=" + command + " returned exitCode=" + exitCode);
-        }
+    private int runCommand(StringWriter log, String... arguments) {
+        List<String> allArguments = new ArrayList<>(List.of(arguments));
+        allArguments.add("--cluster=" + directory.resolve("cluster.json"));
+        return Main.createCommandLine().setErr(new PrintWriter(log)).execute(allArguments.toArray(String[]::new));
     }
 
     private void startAndAssertStatus(Predicate<ClusterStatus> isExpected) throws Exception {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,65 @@ class RestoredTableResendTest {
         assertThat(sendWrite(operation, "third")).isEmpty();
         assertThat(sendWrite(operation, "third")).isEmpty();
         assertThat(readWriteCount("accounts")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UpdateItem", "TransactWriteItems"})
+    void refusesARevertedWriteUntilItsOutcomeExpires(String operation) {
+        long startNanos = scenario.scheduler.getNanos();
+        sendWrite(operation, "restored");
+        Backup backup = createBackup();
+        sendWrite(operation, "reverted");
+        scenario.scheduler.runFor(100 * Scheduler.SECOND);
+        restoreBackup(backup);
+        assertThat(sendWrite(operation, "reverted")).isEqualTo(UNKNOWN);
+        assertThat(sendWrite(operation, "later")).isEmpty();
+
+        scenario.scheduler.runFor(startNanos + 599 * Scheduler.SECOND - scenario.scheduler.getNanos());
+        assertThat(sendWrite(operation, "restored")).isEmpty();
+        assertThat(sendWrite(operation, "reverted")).isEqualTo(UNKNOWN);
+        assertThat(readWriteCount("accounts")).isEqualTo(2);
+
+        // Only the outcomes from before the restore have expired.
+        scenario.scheduler.runFor(91 * Scheduler.SECOND);
+        assertThat(sendWrite(operation, "later")).isEmpty();
+        assertThat(readWriteCount("accounts")).isEqualTo(2);
+        assertThat(sendWrite(operation, "reverted")).isEmpty();
+        assertThat(sendWrite(operation, "reverted")).isEmpty();
+        assertThat(readWriteCount("accounts")).isEqualTo(3);
+    }
+
+    @Test
+    void publishesNoTableWhoseRecentTombstoneWasEvicted() {
+        // A deletion time of 0 would already be too old.
+        scenario.scheduler.runFor(1_320 * Scheduler.SECOND);
+        sendWrite("UpdateItem", "call");
+        Backup backup = createBackup();
+        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'accounts'}");
+        for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
+            List<String> names = IntStream.range(128 * batchIndex, 128 * (batchIndex + 1))
+                    .mapToObj(index -> "other" + index)
+                    .toList();
+            sendConcurrentRequests("CreateTable", names.stream().map(SimulatedApi::formatDefinition));
+            sendConcurrentRequests("DeleteTable", names.stream().map("{'TableName':'%s'}"::formatted));
+        }
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(STAGING_NAME));
+        String publication =
+                "{'Tables':[{'TableName':'accounts','StagingTableName':'%s','SourceTableId':'%s','Epoch':%d,'SkipResendCheck':%b}]}";
+        JsonNode refusal = api.sendRequest(
+                "PublishTables", publication.formatted(STAGING_NAME, backup.tableId(), backup.epoch(), false));
+        assertThat(SimulatedApi.getErrorType(refusal)).isEqualTo("TableInUseException");
+        assertThat(sendWrite("UpdateItem", "call")).isEqualTo("ResourceNotFoundException");
+        api.sendSuccessfulRequest(
+                "PublishTables", publication.formatted(STAGING_NAME, backup.tableId(), backup.epoch(), true));
+    }
+
+    private void sendConcurrentRequests(String operation, Stream<String> bodies) {
+        for (var response :
+                bodies.map(body -> api.startRequest(operation, body, 0)).toList()) {
+            assertThat(SimulatedApi.getErrorType(api.awaitResponse(operation, response)))
+                    .isEmpty();
+        }
     }
 
     /** Each write adds 1 to its own decimal digit of the item. */

@@ -50,6 +50,7 @@ final class PublishTablesRequest implements Runnable {
         UUID stagingTableId = null;
         UUID sourceTableId = null;
         Integer epoch = null;
+        boolean skipsResendCheck = false;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "StagingTableName" -> stagingName = json.readString();
@@ -59,6 +60,7 @@ final class PublishTablesRequest implements Runnable {
                 case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
                 case "StagingTableId" -> stagingTableId = parseTableId(name, json.readString());
                 case "SourceTableId" -> sourceTableId = parseTableId(name, json.readString());
+                case "SkipResendCheck" -> skipsResendCheck = json.readBoolean();
                 case "Epoch" -> epoch = json.readInt(1, Integer.MAX_VALUE);
                 default -> throw json.createUnsupportedError();
             }
@@ -79,7 +81,8 @@ final class PublishTablesRequest implements Runnable {
                 timeToLiveAttribute,
                 conflictMode,
                 sourceTableId,
-                sourceTableId == null ? 0 : Parameters.require(epoch, "Epoch"));
+                sourceTableId == null ? 0 : Parameters.require(epoch, "Epoch"),
+                skipsResendCheck);
     }
 
     private static UUID parseTableId(String memberName, String text) {

@@ -216,6 +216,9 @@ final class TableRequests {
                         .writeBooleanProperty("RestoreInProgress", false)
                         .writeEndObject();
             }
+            if (call.getContext().catalog().mayHaveUnrecordedRestore(table)) {
+                json.writeBooleanProperty("MayBeRestored", true);
+            }
             writeBilling(json, creationSeconds);
             json.writeEndObject();
         });

@@ -80,6 +80,13 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
+    public boolean mayHaveUnrecordedRestore(TableDefinition table) {
+        // An earlier release recorded no activation, and the upgrade counts as a deletion without a tombstone.
+        return table.history().activationMillis() == 0
+                && cache.getMap().tableDeletions().mayLackRecentDeletion(database.getClusterMillis());
+    }
+
+    @Override
     public long getVersion() {
         return cache.getMap().version();
     }
@@ -227,6 +234,12 @@ public final class MapCatalog implements Catalog {
             }
             if (changed.tables().containsKey(publication.name())) {
                 return new Outcome(map, MapStatus.ALREADY_EXISTS);
+            }
+            if (!publication.skipsResendCheck()
+                    && map.tableDeletions()
+                            .mayLackOriginalId(
+                                    publication.name(), publication.sourceTableId(), database.getClusterMillis())) {
+                return new Outcome(map, MapStatus.UNRECORDED_DELETION);
             }
             RestorePoint restorePoint = map.tableDeletions()
                     .createPointForRestoredTable(publication.name(), publication.sourceTableId(), publication.epoch());

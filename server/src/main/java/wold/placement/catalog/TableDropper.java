@@ -35,6 +35,14 @@ public final class TableDropper {
                 });
     }
 
+    /** Records a time for the deletions of an earlier release. */
+    public void recordUpgradeTime(Consumer<MapStatus> callback) {
+        metadata.updateMap(
+                map -> MapChange.Outcome.accept(
+                        map.withTableDeletions(map.tableDeletions().withUpgradeTime(database.getClusterMillis()))),
+                callback);
+    }
+
     private void broadcastDrop(TableDefinition table, Consumer<MapStatus> callback) {
         new ShardBroadcast(context, (shard, onResult) -> database.dropTable(table.id(), shard, onResult), status -> {
                     if (status == MapStatus.OK) {
@@ -46,13 +54,14 @@ public final class TableDropper {
                 .startRequests();
     }
 
-    private static MapChange.Outcome removeTable(ClusterMap map, TableDefinition table) {
+    private MapChange.Outcome removeTable(ClusterMap map, TableDefinition table) {
         TableDefinition current = map.tables().get(table.name());
         boolean present = current != null && current.id() == table.id();
         return MapChange.Outcome.accept(
                 present
                         ? map.withoutTable(table.name())
-                                .withTableDeletions(map.tableDeletions().withDeletion(table))
+                                .withTableDeletions(
+                                        map.tableDeletions().withDeletion(table, database.getClusterMillis()))
                         : map);
     }
 }

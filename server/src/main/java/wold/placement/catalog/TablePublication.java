@@ -11,6 +11,7 @@ import wold.item.TableDefinition;
  * @param stagingTableId the {@link TableDefinition#computeUuid} that the staging table must have, or null for any
  * @param sourceTableId that of the table that was backed up, or null if it is unknown
  * @param epoch of the backup's snapshot
+ * @param skipsResendCheck whether no client can resend a write that the items have to a table of this name
  */
 public record TablePublication(
         String stagingName,
@@ -20,7 +21,8 @@ public record TablePublication(
         @Nullable String timeToLiveAttribute,
         ConflictMode conflictMode,
         @Nullable UUID sourceTableId,
-        int epoch) {
+        int epoch,
+        boolean skipsResendCheck) {
     boolean matchesTable(TableDefinition staging) {
         return stagingTableId == null || stagingTableId.equals(staging.computeUuid());
     }

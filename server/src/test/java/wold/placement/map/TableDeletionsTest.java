@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.ConflictMode;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
@@ -12,16 +11,18 @@ import wold.ledger.RecordOrigin;
 import wold.routing.Topologies;
 import wold.runtime.ByteReader;
 import wold.runtime.ByteWriter;
+import wold.runtime.ClusterClock;
 
 class TableDeletionsTest {
     private static final TableDefinition ACCOUNTS = createTable(7, "accounts");
+    private static final long WINDOW_MILLIS = 22 * 60_000;
 
     @Test
     void confirmsNoEarlierWriteAfterTheTombstoneIsEvicted() {
-        TableDeletions deletions = TableDeletions.NONE.withDeletion(ACCOUNTS);
+        TableDeletions deletions = TableDeletions.NONE.withDeletion(ACCOUNTS, 5);
         for (int index = 0; index < TableDeletions.MAX_TOMBSTONE_COUNT; index++) {
             assertThat(createRestorePoint(deletions).originalTableId()).isEqualTo(ACCOUNTS.id());
-            deletions = deletions.withDeletion(createTable(8 + index, "other" + index));
+            deletions = deletions.withDeletion(createTable(8 + index, "other" + index), 1_000);
         }
         assertThat(deletions.tombstones()).hasSize(TableDeletions.MAX_TOMBSTONE_COUNT);
         assertThat(RecordOrigin.createOrigin(0, 0).mayBeRevertedBy(createRestorePoint(deletions), deletions.count()))
@@ -34,20 +35,19 @@ class TableDeletionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L8: an evicted tombstone had the id of the plain writes",
-            withExceptions = AssertionError.class)
-    void keepsTheOriginalIdAfterAnyNumberOfDeletions() {
-        TableDeletions deletions = TableDeletions.NONE.withDeletion(ACCOUNTS);
+    void reportsAMissingOriginalIdUntilTheEvictedDeletionIsOld() {
+        TableDeletions deletions = TableDeletions.NONE.withDeletion(ACCOUNTS, 5);
         for (int index = 0; index < TableDeletions.MAX_TOMBSTONE_COUNT; index++) {
-            deletions = deletions.withDeletion(createTable(8 + index, "other" + index));
+            assertThat(mayLackOriginalId(deletions, 5)).isFalse();
+            deletions = deletions.withDeletion(createTable(8 + index, "other" + index), 1_000);
         }
-        assertThat(createRestorePoint(deletions).originalTableId()).isEqualTo(ACCOUNTS.id());
+        assertThat(mayLackOriginalId(deletions, 5 + WINDOW_MILLIS - 1)).isTrue();
+        assertThat(mayLackOriginalId(deletions, 5 + WINDOW_MILLIS)).isFalse();
     }
 
     @Test
     void numbersADeletionAfterThoseThatARecoveryLost() {
-        TableDeletions deletions = TableDeletions.NONE.withRecoveryGap().withDeletion(ACCOUNTS);
+        TableDeletions deletions = TableDeletions.NONE.withRecoveryGap(0).withDeletion(ACCOUNTS, 5);
         RecordOrigin origin = RecordOrigin.createOrigin(0, 3).withEpoch(1);
         assertThat(origin.mayBeRevertedBy(createRestorePoint(deletions), deletions.count()))
                 .isTrue();
@@ -64,12 +64,39 @@ class TableDeletionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L8: an earlier release kept no id of a deleted table",
-            withExceptions = AssertionError.class)
-    void keepsTheOriginalIdOfATableThatAnEarlierReleaseDeleted() {
-        assertThat(createRestorePoint(decodeDeletionsOfFormat2()).originalTableId())
-                .isEqualTo(ACCOUNTS.id());
+    void reportsAMissingOriginalIdOfATableThatAnEarlierReleaseDeleted() {
+        TableDeletions deletions = decodeDeletionsOfFormat2();
+        assertThat(mayLackOriginalId(deletions, 100 * WINDOW_MILLIS)).isTrue();
+        deletions = deletions.withUpgradeTime(5).withUpgradeTime(1_000);
+        assertThat(mayLackOriginalId(deletions, 5 + WINDOW_MILLIS - 1)).isTrue();
+        assertThat(mayLackOriginalId(deletions, 5 + WINDOW_MILLIS)).isFalse();
+    }
+
+    @Test
+    void knowsTheOriginalIdAfterAnUpgradeOnlyForABackupOfTheLastDeletedTable() {
+        TableDeletions deletions = decodeDeletionsOfFormat2().withUpgradeTime(5);
+        assertThat(mayLackOriginalId(deletions.withDeletion(ACCOUNTS, 6), 7)).isFalse();
+        assertThat(mayLackOriginalId(deletions.withDeletion(createTable(8, ACCOUNTS.name()), 6), 7))
+                .isTrue();
+    }
+
+    @Test
+    void measuresTheAgeOfADeletionAcrossARestartAndARecovery() {
+        long skipMillis = ClusterClock.RESTART_SKIP_MILLIS;
+        TableDeletions deletions = decodeDeletionsOfFormat2().withUpgradeTime(skipMillis);
+        assertThat(deletions.mayLackRecentDeletion(2 * skipMillis + WINDOW_MILLIS - 1))
+                .isTrue();
+        assertThat(deletions.mayLackRecentDeletion(2 * skipMillis + WINDOW_MILLIS))
+                .isFalse();
+
+        deletions = deletions.withDeletion(ACCOUNTS, skipMillis).withRecoveryGap(5);
+        assertThat(deletions.mayLackRecentDeletion(5 + WINDOW_MILLIS - 1)).isTrue();
+        assertThat(deletions.mayLackRecentDeletion(5 + WINDOW_MILLIS)).isFalse();
+        assertThat(deletions.tombstones().getFirst().clusterMillis()).isEqualTo(5);
+    }
+
+    private static boolean mayLackOriginalId(TableDeletions deletions, long clusterMillis) {
+        return deletions.mayLackOriginalId(ACCOUNTS.name(), ACCOUNTS.computeUuid(), clusterMillis);
     }
 
     private static TableDeletions decodeDeletionsOfFormat2() {

@@ -13,18 +13,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import wold.item.TableDefinition;
+import wold.placement.map.TableDeletions;
 import wold.tools.bench.Parallel;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
 
 /** One run of {@code wold restore}. It changes nothing before the names and all checksums have passed their checks. */
 final class Restore {
-    /**
-     * The ten minutes in which a client may resend a token, ten for which that request's signature can be valid, and two
-     * that cover the drift of the monotonic clock and the rest of a ledger record's lifetime.
-     */
-    static final Duration TOKEN_WAIT = Duration.ofMinutes(22);
-
     private record Target(TableExport export, String name, RestoreState state) {}
 
     private record FileTask(Target target, int fileIndex) {
@@ -74,18 +69,19 @@ final class Restore {
         var _ = cluster.callOperation("FenceShards", Map.of());
         String rate = loadFiles(tasks, throttle);
         // A resent request cannot apply to a table under a name that its items never had.
-        if (!options.skipsTokenWait
-                && targets.stream().anyMatch(target -> target.export().schema().mayHaveHadName(target.name()))) {
+        boolean needsWait = !options.skipsTokenWait
+                && targets.stream().anyMatch(target -> target.export().schema().mayHaveHadName(target.name()));
+        if (needsWait) {
             waitForTokenExpiry(startNanos);
         }
-        var counter = new ItemCounter(cluster, options.concurrency, throttle);
-        long generation = cluster.fetchHighestGeneration();
-        targets.forEach(target -> target.state().requireAllItems(counter));
-        if (cluster.fetchHighestGeneration() > generation) {
-            throw new CommandException(
-                    "`cluster recover` reset shards during the count of the items; repeat the command");
+        long generation = verifyItemCounts(targets, throttle);
+        if (!tryPublishTables(targets, needsWait)) {
+            log.println(
+                    "--skip-token-wait has no effect: after a recent upgrade or many table deletions, the cluster cannot identify all resends.");
+            waitForTokenExpiry(startNanos);
+            generation = verifyItemCounts(targets, throttle);
+            var _ = tryPublishTables(targets, /* hasWaited= */ true);
         }
-        publishTables(targets);
         String summary = "Loaded " + rate + ". " + finishRestore(targets);
         if (cluster.fetchHighestGeneration() > generation) {
             throw new CommandException(
@@ -95,7 +91,20 @@ final class Restore {
         return summary;
     }
 
-    private void publishTables(List<Target> targets) {
+    /** Returns the cluster's generation during the count. */
+    private long verifyItemCounts(List<Target> targets, Throttle throttle) {
+        var counter = new ItemCounter(cluster, options.concurrency, throttle);
+        long generation = cluster.fetchHighestGeneration();
+        targets.forEach(target -> target.state().requireAllItems(counter));
+        if (cluster.fetchHighestGeneration() > generation) {
+            throw new CommandException(
+                    "`cluster recover` reset shards during the count of the items; repeat the command");
+        }
+        return generation;
+    }
+
+    /** Returns false, unless {@code hasWaited}, if the cluster refuses because a resend could apply twice. */
+    private boolean tryPublishTables(List<Target> targets, boolean hasWaited) {
         String publicationId = computePublicationId(
                 targets, target -> target.state().getStagingTable().creationTime());
         targets.forEach(target -> target.state().recordPublication(publicationId));
@@ -105,10 +114,14 @@ final class Restore {
                         .createPublication(
                                 target.state().getStagingTable(),
                                 target.name(),
-                                target.export().epoch()))
+                                target.export().epoch(),
+                                hasWaited))
                 .toList();
         AdminClient.Response response =
                 cluster.sendRequest("PublishTables", Map.of("Tables", publications), cluster.getNodes());
+        if (!hasWaited && response.getErrorType().equals("TableInUseException")) {
+            return false;
+        }
         // An earlier copy of the request, or a concurrent run, may have published them.
         if (!response.isSuccess() && !fetchPublicationId(targets).equals(publicationId)) {
             for (Target target : targets) {
@@ -121,6 +134,7 @@ final class Restore {
             }
             throw new CommandException("cannot publish " + formatNames(targets) + ": " + response.describeError());
         }
+        return true;
     }
 
     /** Returns whether an earlier run published all targets, and was interrupted before it had deleted their states. */
@@ -195,7 +209,7 @@ final class Restore {
      * come from a wall clock, so all that is known of its age is that it existed at {@code startNanos}.
      */
     private void waitForTokenExpiry(long startNanos) {
-        Duration remaining = TOKEN_WAIT.minusNanos(System.nanoTime() - startNanos);
+        Duration remaining = TableDeletions.RESEND_WINDOW.minusNanos(System.nanoTime() - startNanos);
         if (remaining.isPositive()) {
             log.printf(
                             "Waiting %d s, because clients may still resend transactions that the backup contains. See --skip-token-wait.%n",

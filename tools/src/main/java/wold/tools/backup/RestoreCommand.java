@@ -54,7 +54,7 @@ public final class RestoreCommand implements Runnable {
     @Option(
             names = "--skip-token-wait",
             description =
-                    "Do not wait until the backup's tokens are too old to be resent. Safe if the backup is over 22 minutes old, in the cluster that was backed up, or in a cluster that its clients do not call.")
+                    "Do not wait until the backup's tokens are too old to be resent. Safe if the backup is over 22 minutes old, in the cluster that was backed up, or in a cluster that its clients do not call. Can be ignored for 22 minutes after an upgrade, or after 1,024 table deletions.")
     boolean skipsTokenWait;
 
     @Spec
