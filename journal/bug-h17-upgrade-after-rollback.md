@@ -38,7 +38,7 @@ order the two. A copy of their files can have new modification times, and an idl
 
 **Rejected.** Letting all voters agree on the rollback. One that has acted on the agreement no longer shows it, so a crash could strand the others.
 
-**Tests.** `UpgradeRollbackTest.upgradeServesAfterASecondRollbackToTheSameCopies` fails without the second proof. `ConversionFileTest` covers the stored record;
+**Tests.** `UpgradeRollbackTest.upgradeServesAfterASecondRollbackToTheSameCopies` fails without the second proof. `ConversionFileTest` fails without each rule of the stored record;
 only the script kills a real conversion.
 
 **Cost.** One small file in a converted directory.

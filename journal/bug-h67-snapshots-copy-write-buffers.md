@@ -9,6 +9,6 @@ open 16 snapshots, and each follower's snapshot has its own copy, which outlives
 in the queue, and others pass it. One shard's copy is limited only by the write buffers, as before.
 
 **Tests.** `FullFollowerTest.defersASnapshotUntilTheLeaderHasMemoryForIt` was seen failing without the leader's check.
-`SnapshotChunkTest.limitsTheCopiesOfWriteBuffersAcrossLoops` covers the accounting. The script passed 6 of 6 runs.
+`SnapshotChunkTest.limitsTheCopiesOfWriteBuffersAcrossLoops` fails without the limit, its sharing between loops or the release of a copy. The script passed 6 of 6 runs.
 
 **Cost.** The snapshot of a busy shard can wait until another has ended, or until a checkpoint has emptied its buffers.

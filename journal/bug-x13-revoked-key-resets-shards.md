@@ -30,7 +30,7 @@ have heard of no map, which is the state of a new cluster.
 | --- | --- | --- |
 | Only the members' witnesses were asked (`witnessed_revocation_is_ignored`) | The source of the metadata order asks every storage node of its map | `LostHistoryTest.refusesTheOrdersOfAKeyWhoseRevocationOnlyNodesWithoutAMetadataReplicaWitnessed` failed before |
 | `--keep-key` revived a key with a witnessed revocation | The query names every key of the new map | `refusesToKeepAKeyWhoseRevocationIsWitnessed` failed before |
-| A kill within 0.5 s lost the record (`check_revoked_recovery`) | A revocation wakes the witness's thread, which syncs it | `WitnessFileTest.storesARevocationBeforeTheIntervalEnds` |
+| A kill within 0.5 s lost the record (`check_revoked_recovery`) | A revocation wakes the witness's thread, which syncs it | `WitnessFileTest.storesARevocationBeforeTheIntervalEnds` fails without the wake-up or the sync |
 
 Both scripts pass. The revocation's response does not wait for that sync, so the last gap is narrowed to one write, and not closed.
 `refusesTheOrdersOfAKeyThatWasRevokedDirectlyBeforeAKill` is expected to fail; it models a witness file whose write takes 1 s.

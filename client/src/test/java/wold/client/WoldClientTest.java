@@ -70,6 +70,7 @@ class WoldClientTest {
         }
         assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);
         assertThat(store.receivedTokens).hasSize(91);
+        assertThat(store.balance).isEqualTo(9);
     }
 
     @Test

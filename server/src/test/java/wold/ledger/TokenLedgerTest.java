@@ -48,17 +48,20 @@ class TokenLedgerTest {
         assertThat(ledger.findEntry(token)).isNull();
     }
 
-    @Test
-    void usesAtMost72BytesPerTokenAndFreesThemOnClose() {
+    @ParameterizedTest
+    @CsvSource({"false,64,85000,86000", "true,72,171000,172000"})
+    void limitsTheBytesPerTokenAndFreesThemOnClose(
+            boolean isSigned, int maxBytesPerToken, long minRecordCount, long maxRecordCount) {
+        RecordOrigin origin = isSigned ? RecordOrigin.createOrigin(1_800_000_000, 0) : UNSIGNED;
         Random random = new Random(1);
         for (int count = 1; count <= 300_000; count++) {
             ledger.advanceClock(count * 7L);
-            ledger.addRecord(createDigest(random), createDigest(random), COMMITTED, UNSIGNED);
+            ledger.addRecord(createDigest(random), createDigest(random), COMMITTED, origin);
             if (count > 10_000) {
-                assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(72 * ledger.getRecordCount());
+                assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(maxBytesPerToken * ledger.getRecordCount());
             }
         }
-        assertThat(ledger.getRecordCount()).isBetween(85_000L, 86_000L);
+        assertThat(ledger.getRecordCount()).isBetween(minRecordCount, maxRecordCount);
         ledger.close();
         assertThat(pool.getUsedBytes()).isZero();
     }

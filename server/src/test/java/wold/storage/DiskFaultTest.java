@@ -459,6 +459,19 @@ class DiskFaultTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"owner", "manifest-", "log-"})
+    void keepsDataIfReadsFailDuringStart(String filePrefix) {
+        runNode(node -> node.commitRecords("first"));
+        assertThatThrownBy(() -> new StorageTestNode(root, StorageTestNode.SETTINGS, "cluster", 1, 100, disk -> {
+                    disk.unreadablePrefix = filePrefix;
+                    disk.readFailureKind = StorageException.Kind.DEVICE_ERROR;
+                }))
+                .isInstanceOf(StorageException.class);
+        assertThat(root.resolve("data/damaged")).doesNotExist();
+        assertIdentityKept("first");
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {Versions.MIN_DATA_FORMAT - 1, Versions.DATA_FORMAT + 1})
     void refusesUnknownDataFormatWithoutChangingTheDisk(int dataFormat) throws IOException {
         runNode(node -> node.commitRecords("first"));

@@ -26,8 +26,10 @@ final class FaultyDisk implements Disk {
 
     Consumer<Consumer<Row>> format1Store = _ -> {};
 
-    /** Reads of the files whose names start with this fail as on a bad block, until the disk is quarantined. */
+    /** Reads of the files whose names start with this fail with {@link #readFailureKind}, until the disk is quarantined. */
     String unreadablePrefix = "none";
+
+    StorageException.Kind readFailureKind = StorageException.Kind.CORRUPT;
 
     long freeBytes = Long.MAX_VALUE;
 
@@ -64,7 +66,7 @@ final class FaultyDisk implements Disk {
 
             @Override
             public void read(ByteBuffer target, long offset) {
-                failIf(name.startsWith(unreadablePrefix), StorageException.Kind.CORRUPT);
+                failIf(name.startsWith(unreadablePrefix), readFailureKind);
                 readCount++;
                 onRead.run();
                 file.read(target, offset);

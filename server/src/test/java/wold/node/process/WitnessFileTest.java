@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.zip.CRC32C;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.CommitWitness;
 
@@ -32,7 +35,7 @@ class WitnessFileTest {
 
     @Test
     void storesImportedPositionsAtOnceAndKeepsThemIfTheEarlierReleaseOverwritesItsFile(@TempDir Path directory)
-            throws IOException {
+            throws Throwable {
         Path path = directory.resolve("node.witness");
         Path format2Path = directory.resolve("format2.witness");
         for (long index : new long[] {7, 0}) {
@@ -43,20 +46,34 @@ class WitnessFileTest {
             Files.write(
                     format2Path,
                     format2Record.putInt(28, (int) checksum.getValue()).array());
-            var _ = new WitnessFile(path, format2Path, 1);
+            assertSyncsFile(path, () -> new WitnessFile(path, format2Path, 1));
             assertThat(readIndex(path)).isEqualTo(7);
         }
     }
 
     @Test
     @Timeout(60)
-    void storesARevocationBeforeTheIntervalEnds(@TempDir Path directory) throws Exception {
+    void storesARevocationBeforeTheIntervalEnds(@TempDir Path directory) throws Throwable {
         Path path = directory.resolve("node.witness");
         var file = new WitnessFile(path, directory.resolve("format2.witness"), 1);
         file.witness.recordRevocation(5, 7);
-        file.writeAfterInterval(Long.MAX_VALUE, false);
+        assertSyncsFile(path, () -> file.writeAfterInterval(Long.MAX_VALUE, false));
         assertThat(CommitWitness.decodeRecords(1, Files.readAllBytes(path)).getRevocationVersion(5))
                 .isEqualTo(7);
+    }
+
+    private static void assertSyncsFile(Path path, Executable action) throws Throwable {
+        Path recordingPath = path.resolveSibling("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            action.execute();
+            recording.stop();
+            recording.dump(recordingPath);
+        }
+        assertThat(RecordingFile.readAllEvents(recordingPath))
+                .map(event -> event.getString("path"))
+                .contains(path.toString());
     }
 
     private static long readIndex(Path path) throws IOException {
