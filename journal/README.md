@@ -169,6 +169,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L54](bug-l54-delayed-call-outlasts-key.md): A repeated call that was delayed past its key's expiry paid twice.
 - [L55](bug-l55-notice-of-a-refusal.md): An applied write was reported as throttled.
 - [L56](bug-l56-cluster-time-after-restart.md): A request from before a restart of all running nodes looked fresh (partly fixed).
+- [L59](bug-l59-demoted-voter-confirms-read.md): A replaced voter could confirm a deposed leader's read.
 
 ### Security
 

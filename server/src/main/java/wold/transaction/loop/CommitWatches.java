@@ -35,15 +35,6 @@ public final class CommitWatches {
     /** Returns the replica's new list. */
     public @Nullable PendingWatch addWatch(
             Replica replica, @Nullable PendingWatch first, int gatewayId, Message.Watch watch) {
-        // The read arrived before this watch. If this voter is still in the leader's term now, the two were a majority
-        // that knew no later term at that time. The leader itself gets the watch if it does not know the gateway's
-        // node, and so took it for one of another site.
-        if (watch.confirmsTerm()
-                && !(replica.getTerm() == watch.position().term()
-                        && replica.formsMajorityWithLeader()
-                        && replica.hasVerifiedLeader())) {
-            return first;
-        }
         PendingWatch pending = new PendingWatch(gatewayId, watch);
         if (reportIfCommitted(replica, pending) || (first != null && first.listLength >= MAX_WATCH_COUNT)) {
             return first;
@@ -70,8 +61,19 @@ public final class CommitWatches {
         return pending;
     }
 
+    /** Returns whether the watch has ended. */
     private boolean reportIfCommitted(Replica replica, PendingWatch pending) {
         Position position = pending.watch.position();
+        // The read arrived before this watch. If this voter is still in the leader's term now, the two were a majority
+        // that knew no later term at that time. The entries up to the position can change the voters, so every pass
+        // checks that. The leader itself gets the watch if it does not know the gateway's node, and so took it for one
+        // of another site.
+        if (pending.watch.confirmsTerm()
+                && !(replica.getTerm() == position.term()
+                        && replica.formsMajorityWithLeader()
+                        && replica.hasVerifiedLeader())) {
+            return true;
+        }
         if (replica.getCommitIndex() < position.index()) {
             replica.requestProgress(position.index());
             return false;
