@@ -170,6 +170,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L55](bug-l55-notice-of-a-refusal.md): An applied write was reported as throttled.
 - [L56](bug-l56-cluster-time-after-restart.md): A request from before a restart of all running nodes looked fresh (partly fixed).
 - [L59](bug-l59-demoted-voter-confirms-read.md): A replaced voter could confirm a deposed leader's read.
+- [L57](bug-l57-first-call-key-expiry.md): A lagging Java client's first key expired before the documented 20 minutes.
+- [L58](bug-l58-binary-bounds-in-message.md): The error for reversed binary `BETWEEN` bounds quoted an array's identity.
 
 ### Security
 
@@ -268,6 +270,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H73](bug-h73-unchanged-updates.md): Table updates that change nothing starved other changes of the map (partly fixed).
 - [H74](bug-h74-port-collision.md): Two temporary clusters could get the same port.
 - [H75](bug-h75-replay-without-outcome.md): A gateway ignored the leader's answer to the replay of a token whose table was deleted.
+- [H77](bug-h77-large-decline.md): A decline whose returned items exceeded one request never got an outcome.
+- [H78](bug-h78-drain-truncates-responses.md): SIGTERM truncated responses that were still being sent.
 
 ### Tests
 

@@ -21,6 +21,7 @@ import wold.client.RetryLoop.DeadlineException;
 /** One call of {@link WoldClient#writeTransaction}. It returns only an outcome that the idempotency item holds. */
 final class IdempotentWrite {
     private static final Set<String> RETRYABLE_CODES = Set.of("TransactionConflict", "ThrottlingError");
+    private static final Set<String> INVALID_REQUEST_CODES = Set.of("ValidationException", "RequestEntityTooLargeException");
 
     private final RetryLoop loop;
     private final String tableName;
@@ -95,7 +96,7 @@ final class IdempotentWrite {
             if (!isInvalidRequest(e) || callerReasons.stream().noneMatch(CancellationReason::hasItem)) {
                 throw e;
             }
-            // Together, the returned items exceed the size or nesting limit of one item.
+            // Together, the returned items exceed the size or nesting limit of one item, or the size limit of a request.
             return recordDecline(callerReasons, false);
         }
     }
@@ -119,7 +120,7 @@ final class IdempotentWrite {
     }
 
     private static boolean isInvalidRequest(DynamoDbException error) {
-        return RetryLoop.getErrorCode(error).equals("ValidationException");
+        return INVALID_REQUEST_CODES.contains(RetryLoop.getErrorCode(error));
     }
 
     /** Returns null if the key has no item. */

@@ -6,8 +6,8 @@ import java.time.InstantSource;
 
 /** The expiry time of one call's idempotency item. It rises if a response shows that this host's wall clock lags. */
 final class KeyExpiry {
-    /** Ten minutes, five for the delay of a repeated call, and the five by which the clock of a node that accepts a signature can be ahead. */
-    private static final Duration MIN_RETENTION = Duration.ofMinutes(20);
+    /** The documented 20 minutes, and the five by which the clock of a node that accepts a signature can be ahead. */
+    private static final Duration MIN_RETENTION = Duration.ofMinutes(25);
 
     /** Keeps the item, and so the token, unchanged between the attempts of a call. */
     private static final Duration INCREASE_MARGIN = Duration.ofMinutes(1);

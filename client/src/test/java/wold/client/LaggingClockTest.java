@@ -27,7 +27,7 @@ import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.utils.DateUtils;
 
-/** The nodes' wall clocks are two hours ahead of the client's, so they refuse its first signature. */
+/** By default, the nodes' wall clocks are two hours ahead of the client's, so they refuse its first signature. */
 class LaggingClockTest {
     private static final String SUCCESS = "{}";
     private static final String EXPIRED_SIGNATURE =
@@ -35,7 +35,7 @@ class LaggingClockTest {
     private static final String FAILED_CONDITION = "{'__type':'TransactionCanceledException',"
             + "'CancellationReasons':[{'Code':'ConditionalCheckFailed'},{'Code':'None'}]}";
 
-    private final Instant nodeTime = Instant.now().plus(Duration.ofHours(2));
+    private Instant nodeTime = Instant.now().plus(Duration.ofHours(2));
     private final List<String> requestBodies = new ArrayList<>();
 
     @Test
@@ -59,6 +59,15 @@ class LaggingClockTest {
     void keepsACommitUntilNoRepeatedCallCanArrive() {
         writeTransaction(EXPIRED_SIGNATURE, SUCCESS);
         assertLastItemOutlasts(20 * 60);
+    }
+
+    /** The node accepts the first signature, so the client has seen no {@code Date} when it computes the expiry. */
+    @Test
+    void keepsAFirstCommitForTwentyMinutesAtTheLargestAcceptedLag() {
+        nodeTime = Instant.now().plus(Duration.ofMinutes(5));
+        writeTransaction(SUCCESS);
+        // The deadline of the call is one minute.
+        assertLastItemOutlasts(21 * 60);
     }
 
     private void assertLastItemOutlasts(long seconds) {

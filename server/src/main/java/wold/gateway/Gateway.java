@@ -93,6 +93,11 @@ public final class Gateway {
         admission.startDraining();
     }
 
+    /** Returns the number of requests in flight plus that of connections whose client has yet to receive a response. */
+    public int countUnfinishedWork() {
+        return getStatistics().inFlightCount() + server.countRespondingConnections();
+    }
+
     /** Returns whether requests wait for the next {@link #flush} to be decoded. */
     public boolean hasDeferredInput() {
         return server.hasDeferredInput();

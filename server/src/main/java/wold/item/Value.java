@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Invariants;
 
@@ -171,7 +172,9 @@ public final class Value {
 
     @Override
     public String toString() {
-        return "{" + getType() + ":" + Items.decodeValue(this) + "}";
+        Object payload =
+                getType() == ValueType.B ? Base64.getEncoder().encodeToString(getBinary()) : Items.decodeValue(this);
+        return "{" + getType() + ":" + payload + "}";
     }
 
     private void requireType(ValueType expectedType) {

@@ -89,6 +89,14 @@ class ExpressionCompilerTest {
     }
 
     @Test
+    void quotesBinaryBoundsInBase64() {
+        byte[] values = Items.encode(Map.of(":lower", new byte[] {'f'}, ":upper", new byte[] {0}));
+        assertRejected(
+                createCheck("b BETWEEN :lower AND :upper").setValues(values),
+                "lower bound operand: AttributeValue: {B:Zg==}, upper bound operand: AttributeValue: {B:AA==}");
+    }
+
+    @Test
     void rejectsUnusedAndEmptyPlaceholders() {
         assertRejected(
                 createCheck("n = :1").setValues(Fixtures.selectValues(":1 :a")), "unused in expressions: keys: {:a}");

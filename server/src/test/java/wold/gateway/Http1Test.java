@@ -243,6 +243,31 @@ class Http1Test {
         assertThat(exchange(formatRequest("Scan", SCAN))).startsWith("HTTP/1.1 503");
     }
 
+    /** The response exceeds the client's receive buffer, but fits into the kernel's send buffer. */
+    @Test
+    void drainsOnlyAfterTheClientHasReceivedItsResponse() throws IOException {
+        socket.close();
+        server.waitUntil(() -> server.gateway.getStatistics().connectionCount() == 0);
+        socket = new Socket();
+        socket.setReceiveBufferSize(4096);
+        socket.connect(server.address);
+        input = socket.getInputStream();
+        String text = "{" + " ".repeat(20_000) + "}";
+        send(formatRequest("Echo", text.getBytes(UTF_8)));
+        assertThat(readHead()).startsWith("HTTP/1.1 200");
+
+        assertThat(server.countUnfinishedWork()).isEqualTo(1);
+        assertThat(input.readNBytes(text.length())).hasSize(text.length());
+        server.waitUntil(() -> server.gateway.countUnfinishedWork() == 0);
+    }
+
+    @Test
+    void drainsDespiteAnIncompleteRequest() throws IOException {
+        assertThat(exchange(formatRequest("Scan", SCAN) + "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"))
+                .endsWith(SCAN_RESULT);
+        server.waitUntil(() -> server.gateway.countUnfinishedWork() == 0);
+    }
+
     @Test
     void refusesRequestsWhileStarting() throws IOException {
         server.runOnLoop(() -> server.gateway.setCatchUpCheck(() -> true));

@@ -123,6 +123,22 @@ class Http2Test {
     }
 
     @Test
+    void drainsOnlyAfterFlowControlHasReleasedTheResponse() throws Exception {
+        String text = "{" + " ".repeat(20_000) + "}";
+        byte[] large = text.getBytes(UTF_8);
+        Stream stream = send(createHeaders("Echo", large), large, true, false);
+        server.waitUntil(() -> server.gateway.getStatistics().successTotal() == 1);
+        assertThat(call("Scan", SCAN)).contains("ScannedCount");
+        // The client's next frame acknowledges all output, so that only the blocked stream remains.
+        send(createHeaders("Scan", SCAN), SCAN, false, true);
+
+        assertThat(server.countUnfinishedWork()).isEqualTo(1);
+        stream.channel().config().setAutoRead(true);
+        assertThat(stream.body().get()).isEqualTo(text);
+        server.waitUntil(() -> server.gateway.countUnfinishedWork() == 0);
+    }
+
+    @Test
     void transfersBodiesLargerThanTheFlowControlWindows() throws Exception {
         String text = "{\"a\":\"" + "0123456789".repeat(30_000) + "\"}";
         assertThat(call("Echo", text.getBytes(UTF_8))).isEqualTo(text);

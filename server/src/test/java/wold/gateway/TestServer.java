@@ -102,6 +102,10 @@ final class TestServer implements AutoCloseable {
         return loop.submit(gateway::getStatistics).syncUninterruptibly().getNow();
     }
 
+    int countUnfinishedWork() {
+        return loop.submit(gateway::countUnfinishedWork).syncUninterruptibly().getNow();
+    }
+
     void advanceClock(Duration duration) {
         runOnLoop(() -> {
             fixture.nanos += duration.toNanos();

@@ -163,6 +163,31 @@ class WoldClientClusterTest {
         }
     }
 
+    /** JSON has six bytes for a control character, so the returned items exceed the limit of a request's body. */
+    @Test
+    void recordsADeclineWhoseReturnedItemsExceedOneRequest() {
+        List<TransactWriteItem> puts = IntStream.range(0, 8)
+                .mapToObj(index -> TransactWriteItem.builder()
+                        .put(put -> put.tableName("accounts")
+                                .item(createKey("large-" + index))
+                                .conditionExpression("attribute_not_exists(id)")
+                                .returnValuesOnConditionCheckFailure("ALL_OLD"))
+                        .build())
+                .toList();
+        AttributeValue text = AttributeValue.fromS("\1".repeat(390_000));
+        for (TransactWriteItem item : puts) {
+            sdk.putItem(request -> request.tableName("accounts")
+                    .item(Map.of("id", item.put().item().get("id"), "text", text)));
+        }
+        var settings = new WoldClient.Settings(listEndpoints(), "payments", new RetryPolicy(30_000, 60_000, true));
+        try (WoldClient client = WoldClient.create(settings, WoldClientClusterTest::createBuilder)) {
+            assertThat(client.writeTransaction("large", puts)).isInstanceOf(Outcome.Declined.class);
+            puts.forEach(item -> sdk.deleteItem(
+                    request -> request.tableName("accounts").key(item.put().item())));
+            assertThat(client.writeTransaction("large", puts)).isInstanceOf(Outcome.Declined.class);
+        }
+    }
+
     @Test
     void failsOverWhileTheNearestSiteIsSilent() {
         openAccount("failover", 100);

@@ -232,6 +232,11 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     }
 
     @Override
+    public boolean hasPendingResponses() {
+        return !exchanges.isEmpty() && !exchanges.getFirst().equals(receiving);
+    }
+
+    @Override
     public void expireRequests(long cutoffNanos) {
         if (receiveStartNanos < cutoffNanos) {
             if (receiving == null) {

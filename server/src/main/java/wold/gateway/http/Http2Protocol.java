@@ -130,6 +130,11 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     }
 
     @Override
+    public boolean hasPendingResponses() {
+        return streams.hasBlockedResponses();
+    }
+
+    @Override
     public void expireRequests(long cutoffNanos) {
         streams.expireStreams(cutoffNanos);
     }

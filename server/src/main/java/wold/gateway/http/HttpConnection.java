@@ -168,6 +168,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Includes the kernel's send buffer, which a reset discards if the client sends anything after the process exits. */
+    boolean isResponding() {
+        return protocol != null
+                && channel.isOpen()
+                && (protocol.hasPendingResponses()
+                        || flushScheduled
+                        || unsentBytes > 0
+                        || server.countKernelOutputBytes(channel) > 0);
+    }
+
     void scheduleFlush() {
         if (!flushScheduled) {
             flushScheduled = true;

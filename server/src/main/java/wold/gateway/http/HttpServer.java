@@ -168,6 +168,11 @@ public final class HttpServer {
         return connections.size();
     }
 
+    /** Returns the number of connections whose client has yet to receive a response. */
+    public int countRespondingConnections() {
+        return (int) connections.stream().filter(HttpConnection::isResponding).count();
+    }
+
     public long getBufferedBytes() {
         return memory.getLoopBufferedBytes();
     }

@@ -5,6 +5,9 @@ interface Protocol {
     /** Passes the finished responses to the channel and flushes it. */
     void flush();
 
+    /** Returns whether a response waits for a delay, an earlier response, flow control or a streaming quota. */
+    boolean hasPendingResponses();
+
     /** Refuses each request that started before {@code cutoffNanos} and is still incomplete. */
     void expireRequests(long cutoffNanos);
 

@@ -45,10 +45,7 @@ final class Shutdown {
         loops.forEach(loop -> loop.thread.execute(loop.gateway::announceShutdown));
         LockSupport.parkNanos(CLIENT_GRACE_NANOS);
         loops.forEach(loop -> loop.thread.execute(loop.gateway::startDraining));
-        waitUntilZero(
-                "requests",
-                REQUEST_TIMEOUT_NANOS,
-                loop -> loop.gateway.getStatistics().inFlightCount());
+        waitUntilZero("requests or responses", REQUEST_TIMEOUT_NANOS, loop -> loop.gateway.countUnfinishedWork());
         LockSupport.parkNanos(DRAIN_SETTLE_NANOS);
         ExitLog.logWithTimeout(() -> LOG.info("stopped"));
         Runtime.getRuntime().halt(0);
