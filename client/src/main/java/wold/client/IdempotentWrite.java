@@ -21,7 +21,8 @@ import wold.client.RetryLoop.DeadlineException;
 /** One call of {@link WoldClient#writeTransaction}. It returns only an outcome that the idempotency item holds. */
 final class IdempotentWrite {
     private static final Set<String> RETRYABLE_CODES = Set.of("TransactionConflict", "ThrottlingError");
-    private static final Set<String> INVALID_REQUEST_CODES = Set.of("ValidationException", "RequestEntityTooLargeException");
+    private static final Set<String> INVALID_REQUEST_CODES =
+            Set.of("ValidationException", "RequestEntityTooLargeException");
 
     private final RetryLoop loop;
     private final String tableName;
@@ -96,7 +97,8 @@ final class IdempotentWrite {
             if (!isInvalidRequest(e) || callerReasons.stream().noneMatch(CancellationReason::hasItem)) {
                 throw e;
             }
-            // Together, the returned items exceed the size or nesting limit of one item, or the size limit of a request.
+            // Together, the returned items exceed the size or nesting limit of one item, or the size limit of a
+            // request.
             return recordDecline(callerReasons, false);
         }
     }
