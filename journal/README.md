@@ -172,6 +172,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L59](bug-l59-demoted-voter-confirms-read.md): A replaced voter could confirm a deposed leader's read.
 - [L57](bug-l57-first-call-key-expiry.md): A lagging Java client's first key expired before the documented 20 minutes.
 - [L58](bug-l58-binary-bounds-in-message.md): The error for reversed binary `BETWEEN` bounds quoted an array's identity.
+- [L60](bug-l60-recover-before-delayed-resend.md): `cluster recover` did not wait for a delayed resend.
+- [L62](bug-l62-examples-refuse-paid-order.md): The examples refused an order that their version of 0.1.0 had paid.
 
 ### Security
 
@@ -270,6 +272,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H73](bug-h73-unchanged-updates.md): Table updates that change nothing starved other changes of the map (partly fixed).
 - [H74](bug-h74-port-collision.md): Two temporary clusters could get the same port.
 - [H75](bug-h75-replay-without-outcome.md): A gateway ignored the leader's answer to the replay of a token whose table was deleted.
+- [H76](bug-h76-recover-under-writes.md): `cluster recover` failed while clients kept writing.
 - [H77](bug-h77-large-decline.md): A decline whose returned items exceeded one request never got an outcome.
 - [H78](bug-h78-drain-truncates-responses.md): SIGTERM truncated responses that were still being sent.
 

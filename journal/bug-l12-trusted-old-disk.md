@@ -44,7 +44,7 @@ equals a new transaction with the same payload.
 **Fix.** The command changes nothing until every node has run for the retention time of a token. The lost disks have recorded no outcome since
 their replacements started, so every forgotten token is then over ten minutes old. `--skip-token-wait` is for disks that are known to be lost for longer.
 `LostHistoryTest.doesNotApplyAForgottenTokenAgainWithinTenMinutes` fails without the wait. The reproduction scripts that complete a recovery were
-rerun as copies that add this option.
+rerun as copies that add this option. [L60](bug-l60-recover-before-delayed-resend.md) lengthened the wait.
 
 ## `cluster recover` leaves partial transactions
 

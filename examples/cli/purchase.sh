@@ -83,8 +83,9 @@ if [[ $response == *TransactionCanceledException* ]]; then
     call_ignoring ConditionalCheckFailedException put-item --table-name example_payments --item "$decline" \
       --condition-expression 'attribute_not_exists(idempotency_key)'
   call_ignoring None get-item --table-name example_payments --key "$payment_key"
+  # The example of release 0.1.0 stored a payment without a digest.
   outcome=$(jq -r --arg digest "$digest" '.Item |
-    if .payload_digest.S == $digest then "committed"
+    if .idempotency_key and .key_status == null and (.payload_digest.S // $digest) == $digest then "committed"
     elif .declined_digest.S == $digest or .key_status.S == "CANCELLED" then "declined"
     else "refused, because another purchase has this order id" end' <<<"$response")
 fi

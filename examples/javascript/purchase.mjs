@@ -101,7 +101,8 @@ async function payOrder(client, orderId, amount) {
   }
   const { Item: payment } = await client.getItem({ TableName: "example_payments", Key: key });
   if (!payment) return undefined;
-  if (payment.payload_digest?.S === digest) return "committed";
+  // The example of release 0.1.0 stored a payment without a digest.
+  if (!payment.key_status && (payment.payload_digest?.S ?? digest) === digest) return "committed";
   return payment.declined_digest?.S === digest || payment.key_status?.S === "CANCELLED" ? "declined" : REFUSED;
 }
 

@@ -110,7 +110,8 @@ def pay_order(client, order_id, amount):
     payment = client.get_item(TableName="example_payments", Key=key).get("Item")
     if payment is None:
         return None
-    if payment.get("payload_digest") == digest:
+    # The example of release 0.1.0 stored a payment without a digest.
+    if "key_status" not in payment and payment.get("payload_digest", digest) == digest:
         return "committed"
     is_declined = payment.get("declined_digest") == digest or payment.get("key_status") == {"S": "CANCELLED"}
     return "declined" if is_declined else REFUSED

@@ -12,11 +12,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wold.node.ReplicaInventory.Replica;
 import wold.placement.MapReset;
+import wold.placement.map.TableDeletions;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.ResetOrder;
 import wold.routing.Member;
 import wold.runtime.Generations;
-import wold.transaction.support.TransactionSettings;
 
 /**
  * The shards that cannot serve without a possible loss of commits, and how to restart each from its longest log.
@@ -26,7 +26,7 @@ import wold.transaction.support.TransactionSettings;
  * @param missingNodeIds the nodes that gave no inventory or are still loading, if a shard does not serve. The plan is valid
  *     only if there are none, because they may hold longer logs or continue to serve the old generation
  * @param mapReset the corrections for the order of {@code metadataShard}, if there is one
- * @param tokenWaitMillis the time until no client may resend a token that the lost disks have recorded
+ * @param tokenWaitMillis the time until no resend can arrive of a token that the lost disks have recorded
  */
 public record ResetPlan(
         List<ResetOrder> orders,
@@ -104,7 +104,7 @@ public record ResetPlan(
                 .mapToLong(ReplicaInventory::uptimeMillis)
                 .min()
                 .orElseThrow();
-        return Math.max(0, TransactionSettings.DEFAULT.tokenRetentionMillis() - minUptimeMillis);
+        return Math.max(0, TableDeletions.RESEND_WINDOW.toMillis() - minUptimeMillis);
     }
 
     private static MapReset createMapReset(ReplicaInventory newest, List<Member> deployed, List<String> removedNames) {

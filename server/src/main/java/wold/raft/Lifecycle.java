@@ -23,6 +23,10 @@ public final class Lifecycle {
     private final RaftGroup group;
     private boolean isStoreErased;
     private @Nullable ResetCheck resetCheck;
+    /** The last order that needed no further write. Its effect is durable once {@code appliedOrderBatch} is synced. */
+    private @Nullable ResetOrder appliedOrder;
+
+    private long appliedOrderBatch;
 
     Lifecycle(RaftGroup group) {
         this.loop = group.loop;
@@ -105,10 +109,16 @@ public final class Lifecycle {
         long firstTerm = Generations.getFirstTerm(order.generation());
         boolean isSource = order.sourceId() == loop.nodeId;
         if (group.isRemoved()) {
-            if (isSource) {
+            // A removal in the new generation means that the shard has left the source after the reset.
+            if (isSource && group.storage.getHardState().removalConfiguration().term() < firstTerm) {
                 recreateReplica();
+                return ResetResult.PENDING;
             }
-            return !isSource && group.storage.isSynced() ? ResetResult.APPLIED : ResetResult.PENDING;
+            return pollOrderSync(order);
+        }
+        if (group.getTerm() >= firstTerm && order.equals(appliedOrder)) {
+            // The replica may be installing a snapshot of the new generation.
+            return pollOrderSync(order);
         }
         if (!group.isReady() && !group.isObsolete()) {
             return ResetResult.PENDING;
@@ -118,6 +128,7 @@ public final class Lifecycle {
             if (objection != null) {
                 return objection;
             }
+            appliedOrder = null;
             group.enterGeneration(firstTerm);
             // Only the source has an entry of firstTerm, so index 1 excludes every other candidate.
             long index = isSource ? group.log.getLastIndex() + 1 : 1;
@@ -144,9 +155,16 @@ public final class Lifecycle {
                 removeReplica(configuration);
             }
         }
-        return group.storage.isSynced() && (!isSource || group.log.getLastTerm() >= firstTerm)
-                ? ResetResult.APPLIED
-                : ResetResult.PENDING;
+        return !isSource || group.log.getLastTerm() >= firstTerm ? pollOrderSync(order) : ResetResult.PENDING;
+    }
+
+    /** Waits only for the records that precede the first call for {@code order}, because a serving shard keeps writing. */
+    private ResetResult pollOrderSync(ResetOrder order) {
+        if (!order.equals(appliedOrder)) {
+            appliedOrder = order;
+            appliedOrderBatch = group.storage.getLastBatch();
+        }
+        return loop.syncQueue.isSynced(appliedOrderBatch) ? ResetResult.APPLIED : ResetResult.PENDING;
     }
 
     void handleResetReply(int senderId, RaftMessage.ResetReply reply) {

@@ -161,6 +161,62 @@ class LostDisksTest {
     }
 
     @Test
+    void resetStaysAppliedWhileLaterEntriesAreUnsynced() {
+        commitWithout();
+        restartWithEmptyDisks(1, 2);
+        ResetOrder order = resetShard(1, 3);
+        assertConvergesWith(COMMAND_COUNT);
+
+        cluster.nodes.forEach(node -> node.isDiskStalled = true);
+        cluster.appendCommands(1);
+        cluster.runFor(100);
+
+        assertThat(List.of(1, 2, 3))
+                .map(nodeId -> sendOrder(cluster.getNode(nodeId), order))
+                .containsOnly(ResetResult.APPLIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resetStaysAppliedAfterTheShardHasLeftItsSource(boolean sourceRestarts) {
+        TestNode source = cluster.getNode(3);
+        commitWithout();
+        restartWithEmptyDisks(1, 2);
+        ResetOrder order = resetShard(1, 3);
+        cluster.desiredVoters = new int[] {1, 2, 6};
+        assertConvergesWith(COMMAND_COUNT);
+        cluster.runFor(1_000);
+        if (sourceRestarts) {
+            source.crash();
+            source.start();
+            cluster.runFor(1_000);
+        }
+
+        assertThat(sendOrder(source, order)).isEqualTo(ResetResult.APPLIED);
+        assertThat(source.getStatus(0)).isNull();
+    }
+
+    @Test
+    void resetIsPendingUntilEachSurvivorHasSyncedIt() {
+        cluster = TestCluster.startCluster(5, 6, 1, RaftSettings.DEFAULT);
+        commitWithout();
+        restartWithEmptyDisks(1, 2, 3);
+        cluster.runFor(1_000);
+        var order = new ResetOrder(0, 1, 4, List.of(1, 2, 3, 4, 5));
+
+        for (TestNode node : List.of(cluster.getNode(4), cluster.getNode(5))) {
+            node.isDiskStalled = true;
+            for (int attempt = 0; attempt < 10; attempt++) {
+                assertThat(sendOrder(node, order)).isEqualTo(ResetResult.PENDING);
+                cluster.runFor(50);
+            }
+            node.isDiskStalled = false;
+            cluster.runFor(100);
+            assertThat(sendOrder(node, order)).isEqualTo(ResetResult.APPLIED);
+        }
+    }
+
+    @Test
     void resetReplacesVotersThatTheSourceRemembersButAreGone() {
         commitWithout();
         cluster.getNode(3).crash();
@@ -368,12 +424,10 @@ class LostDisksTest {
     }
 
     private void assertRefusal(int nodeId, ResetOrder order, ResetResult expectedResult) {
-        cluster.runUntil(
-                1_000,
-                () -> cluster.getNode(nodeId).host.resetShard(order, List.of(), Set.of(), List.of()) == expectedResult);
+        cluster.runUntil(1_000, () -> sendOrder(cluster.getNode(nodeId), order) == expectedResult);
     }
 
-    private void resetShard(int generation, int sourceId) {
+    private ResetOrder resetShard(int generation, int sourceId) {
         cluster.runFor(1_000);
         cluster.getHistory(0).hashByIndex.clear();
         cluster.getHistory(0).maxCommittedIndex = 0;
@@ -385,11 +439,15 @@ class LostDisksTest {
         applyOrder(cluster.getNode(sourceId), order);
         cluster.runFor(500);
         cluster.nodes.stream().filter(node -> node.host != null).forEach(node -> applyOrder(node, order));
+        return order;
     }
 
     private void applyOrder(TestNode node, ResetOrder order) {
-        cluster.runUntil(
-                1_000, () -> node.host.resetShard(order, List.of(), Set.of(), List.of()) == ResetResult.APPLIED);
+        cluster.runUntil(1_000, () -> sendOrder(node, order) == ResetResult.APPLIED);
+    }
+
+    private static ResetResult sendOrder(TestNode node, ResetOrder order) {
+        return node.host.resetShard(order, List.of(), Set.of(), List.of());
     }
 
     private void commitWithout(int... stoppedNodeIds) {

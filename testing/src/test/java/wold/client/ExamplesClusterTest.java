@@ -127,6 +127,15 @@ class ExamplesClusterTest {
         setBalance(language, "100");
         assertThat(runExample(language, language + "-declined")).isEqualTo("declined, balance 100");
         assertThat(runCommand("describe", language + "-declined")).contains("CANCELLED", "ConditionalCheckFailed");
+
+        // In release 0.1.0, only the Java example stored a digest with its payment.
+        String orderId = language + "-without-digest";
+        admin.callCluster(
+                "PutItem",
+                Map.of("TableName", "example_payments", "Item", Map.of("idempotency_key", Map.of("S", orderId))));
+        assertThat(runExample(language, orderId))
+                .startsWith(language.equals("java") ? "refused" : "committed")
+                .endsWith("balance 100");
     }
 
     @Test

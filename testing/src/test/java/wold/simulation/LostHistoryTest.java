@@ -301,11 +301,13 @@ class LostHistoryTest {
         assertThat(readPage(lostEpoch.get())).isInstanceOf(SnapshotResult.Failure.class);
     }
 
-    @Test
-    void doesNotApplyAForgottenTokenAgainWithinTenMinutes() {
+    /** A resend leaves within ten minutes, and a proxy can delay it for as long as its signature is valid. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 660})
+    void doesNotApplyAForgottenTokenAgainWithinTenMinutes(int delaySeconds) {
         var write = scenario.createTransaction(survivingKey);
         loseHistory(() -> scenario.commitWrite(SITE_A, write), 0);
-        long endNanos = scenario.scheduler.getNanos() + TOKEN_WINDOW_NANOS;
+        long endNanos = scenario.scheduler.getNanos() + TOKEN_WINDOW_NANOS + delaySeconds * SECOND;
         byte[] expectedItem = readItem(survivingKey);
 
         ResetPlan plan = driver.createPlan();

@@ -81,7 +81,7 @@ public final class DisasterRecovery {
                 A recovery has these consequences:
                   Commits that only the missing disks hold are lost, although clients were told that they had committed.
                   A transaction over several shards can remain partly applied, such as a debit without its event row.
-                  The token of a lost commit is forgotten, so the recovery waits until its ten minutes are over.
+                  The token of a lost commit is forgotten, so the recovery waits until no resend of it can arrive.
                   A surviving token can report lost writes as committed.
                   Changes of tables and new keys that no running node has seen are undone.
                   The missing disks are refused if they return. To lose nothing, bring them back instead.""";

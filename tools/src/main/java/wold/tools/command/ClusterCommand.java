@@ -120,7 +120,7 @@ public final class ClusterCommand {
             @Option(
                             names = "--skip-token-wait",
                             description =
-                                    "Do not wait for lost tokens to expire. Safe only if the disks were lost over ten"
+                                    "Do not wait for lost tokens to expire. Safe only if the disks were lost over 22"
                                             + " minutes ago, or no client resends.")
                     boolean skipsTokenWait)
             throws InterruptedException {
