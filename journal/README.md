@@ -174,6 +174,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L58](bug-l58-binary-bounds-in-message.md): The error for reversed binary `BETWEEN` bounds quoted an array's identity.
 - [L60](bug-l60-recover-before-delayed-resend.md): `cluster recover` did not wait for a delayed resend.
 - [L62](bug-l62-examples-refuse-paid-order.md): The examples refused an order that their version of 0.1.0 had paid.
+- [L63](bug-l63-lagging-node-repeats-change.md): A lagging node executed a change of a table or key a second time.
 
 ### Security
 

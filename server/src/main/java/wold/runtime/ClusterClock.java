@@ -10,13 +10,19 @@ public final class ClusterClock {
     /** Cluster time skips this far, 35 years, when every node has restarted, which makes all earlier stamps stale. */
     public static final long RESTART_SKIP_MILLIS = 1L << 40;
 
+    /** The stamp of a node's own request, which is safe at any age. */
+    public static final long NEVER_STALE_MILLIS = Long.MAX_VALUE / 2;
+
+    /** A larger advance shows that this clock has stood still for longer than a request can be old. */
+    private static final long MAX_CONTINUOUS_ADVANCE_MILLIS = 4_000;
+
     private final Clock clock;
     private final AtomicLong offsetMillis;
     private volatile boolean isSynchronized;
     private volatile boolean hasPeerTime;
 
-    /** The first time that this process got from a synchronized source. */
-    private volatile long synchronizationMillis;
+    /** The first time that this process got from a synchronized source, or that of its last large advance. */
+    private final AtomicLong synchronizationMillis = new AtomicLong(Long.MIN_VALUE);
 
     public ClusterClock(Clock clock) {
         this.clock = clock;
@@ -44,10 +50,14 @@ public final class ClusterClock {
 
     /**
      * Returns whether this clock can tell the age of {@code stampMillis}. Cluster time can have stood still, while ledgers aged,
-     * from a restart of all running nodes until their synchronization.
+     * from a restart of all running nodes until they have the time of every machine that was suspended.
      */
     public boolean canMeasureAge(long stampMillis, long maxLeadMillis) {
-        return isSynchronized ? stampMillis >= synchronizationMillis : stampMillis <= getMillis() + maxLeadMillis;
+        if (stampMillis == NEVER_STALE_MILLIS) {
+            return isSynchronized;
+        }
+        // The time is read first, because advanceTo writes it last.
+        return stampMillis <= getMillis() + maxLeadMillis && stampMillis >= synchronizationMillis.get();
     }
 
     /** Returns whether the time has been compared with another clock. Until then it is the age of this process. */
@@ -57,9 +67,11 @@ public final class ClusterClock {
 
     /** Raises the time to {@code millis} less 1 ms, without which rounding errors would accumulate between peers. */
     public void advanceTo(long millis, boolean isSourceSynchronized) {
+        if (isSourceSynchronized && (!isSynchronized || millis > getMillis() + MAX_CONTINUOUS_ADVANCE_MILLIS)) {
+            synchronizationMillis.accumulateAndGet(millis, Math::max);
+        }
         offsetMillis.accumulateAndGet(millis - clock.getNanos() / 1_000_000 - 1, Math::max);
         if (isSourceSynchronized && !isSynchronized) {
-            synchronizationMillis = millis;
             isSynchronized = true;
         }
     }

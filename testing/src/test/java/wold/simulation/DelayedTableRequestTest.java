@@ -78,6 +78,26 @@ class DelayedTableRequestTest {
     }
 
     @Test
+    void keepsNewerTableIfALaggingNodeGetsACopyOfAnExpiredCall() {
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        signRequests(1, "delete");
+        sendSuccessfulRequest("DeleteTable", TABLE);
+        signRequests(2, "create");
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        SimulatedMachine laggingMachine =
+                scenario.cluster.listSite(Scenario.SITE_A).getFirst();
+        laggingMachine.wallOffsetMillis = -1_000_000;
+        scenario.scheduler.runFor(1_215 * SECOND);
+        signRequests(1_215, "unrelated");
+        sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("unrelated"));
+
+        api.fixedLoop = laggingMachine.getProcess().loops.getFirst();
+        signRequests(0, "delete");
+        assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("wall clock lags");
+        sendSuccessfulRequest("Scan", TABLE);
+    }
+
+    @Test
     void keepsNewerTableAfterAFirstAttemptThatIsDatedAfterItsRetry() {
         assertThat(repeatDeletionWithLaterDate(false)).contains("had no effect");
         sendSuccessfulRequest("Scan", TABLE);

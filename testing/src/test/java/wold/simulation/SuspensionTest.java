@@ -88,16 +88,28 @@ class SuspensionTest {
         assertAppliedOnceAfterResume(write);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 500})
+    void appliesRequestOnceIfAnotherSuspendedMachineSynchronizesTheRestartedNodes(long callDelayMillis) {
+        scenario.cluster.network.addFilter((sender, _, type, _) -> type == Scenario.CALL && sender.site == SITE_C
+                ? callDelayMillis * MILLISECOND
+                : SimulatedNetwork.MessageFilter.PASS);
+        assertAppliedOnceAfterTwoSuspensions(SUSPENSION_NANOS + 60 * SECOND);
+    }
+
     @Test
     @ExpectedToFail(
-            value = "L56: the restarted nodes take the time of a machine that was suspended before the gateway",
+            value = "L56: after suspensions of equal length, no clock shows that the request has waited",
             withExceptions = AssertionError.class)
-    void appliesRequestOnceIfAnotherSuspendedMachineSynchronizesTheRestartedNodes() {
+    void appliesRequestOnceIfBothSuspensionsAreEquallyLong() {
+        assertAppliedOnceAfterTwoSuspensions(SUSPENSION_NANOS - 2 * SECOND);
+    }
+
+    private void assertAppliedOnceAfterTwoSuspensions(long outageNanos) {
         scenario.cluster.network.addFilter((_, _, type, address) ->
                 address == scenario.cluster.settings.shardCount() && Scenario.isRaftMessage(type)
                         ? SimulatedNetwork.MessageFilter.DROP
                         : SimulatedNetwork.MessageFilter.PASS);
-        long outageNanos = SUSPENSION_NANOS + 60 * SECOND;
         SimulatedMachine earlierMachine = scenario.cluster.listSite(SITE_C).getLast();
         earlierMachine.getProcess().suspendFor(outageNanos + 2 * SECOND);
         Runnable deliverMessages =

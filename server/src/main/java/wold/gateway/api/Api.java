@@ -83,7 +83,7 @@ public final class Api {
             request.sendResponse(ApiError.ACCESS_DENIED.toResponse(
                     "The access key %s is not authorized to perform %s, which needs %s rights"
                             .formatted(accessKey.id(), operation.name(), operation.access().requiredRights)));
-        } else if (operation.access() == ApiOperation.Access.WRITE_ITEMS && mayOutliveRecord(request)) {
+        } else if (operation.access().changesState() && mayOutliveRecord(request)) {
             request.sendResponse(Failures.LAGGING_CLOCK);
         } else {
             Response syntaxError = request instanceof AuditedRequest ? AuditedRequest.findSyntaxError(request) : null;
@@ -95,7 +95,7 @@ public final class Api {
         }
     }
 
-    /** Returns whether the request may be a resend whose ledger record is discarded. Only a lagging node accepts its signature. */
+    /** Returns whether the request may be a resend whose record, in the ledger or the map, is discarded. Only a lagging node accepts its signature. */
     private boolean mayOutliveRecord(ApiRequest request) {
         long signedSeconds = request.getResendContext().signedSeconds();
         return signedSeconds >= 0

@@ -29,6 +29,10 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
             this.requiredRights = requiredRights;
         }
 
+        boolean changesState() {
+            return this == WRITE_ITEMS || this == ADMINISTER;
+        }
+
         boolean isGrantedTo(AccessKey key) {
             return switch (this) {
                 case READ_ITEMS -> key.dataRights();

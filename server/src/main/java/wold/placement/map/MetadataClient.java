@@ -1,5 +1,6 @@
 package wold.placement.map;
 
+import wold.runtime.ClusterClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -45,7 +46,6 @@ public final class MetadataClient {
     private static final String ITEM_ID = "cluster-map";
     private static final byte[] KEY = SCHEMA.encodeKey(Items.encode(Map.of("id", ITEM_ID)));
     private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
-    private static final long NEVER_STALE_MILLIS = Long.MAX_VALUE / 2;
     private static final int MAX_WAITING_UPDATES = 1024;
     private static final long RECORDING_WINDOW_MILLIS = 200;
     private static final long OVERDUE_RECORDING_WINDOW_MILLIS = 700;
@@ -215,7 +215,7 @@ public final class MetadataClient {
                 .mapToLong(Requester::arrivalMillis)
                 .min();
         // The cluster's own changes cannot be stale: they are conditional on the version from which they were planned.
-        database.bindArrival(arrivalMillis.orElse(NEVER_STALE_MILLIS))
+        database.bindArrival(arrivalMillis.orElse(ClusterClock.NEVER_STALE_MILLIS))
                 .writeItem(new WriteId(write.requestId(), 0), write.operation(), result -> {
                     if (result instanceof Result.Written) {
                         context.cache().offerMap(write.version(), write.encoded());
