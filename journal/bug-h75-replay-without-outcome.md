@@ -13,4 +13,7 @@ The model tester of the core showed that on real processes of commit 859e992 (`r
 **Test.** `TokenSchemaTest.replaysCommitOverSlowLinkThroughGatewayThatMissedTheDeletion` and `ItemApiTest.reportsUnknownOutcomeIfTheTableOfAnAttemptWasDeleted` fail without the fix.
 The simulator's history now records this refusal as an unknown outcome, which is what it means.
 
+**A regression,** which the model tester of this fix found by reading it. If the refresh failed, or the repeated request was refused, the client got "not started" for a
+transaction that may have committed. The call now remembers that refusal, and answers 500. `ItemApiTest.reportsNoRefusalAfterTheTableOfAnAttemptWasDeleted` failed before.
+
 **Cost.** None measured: the change affects only that refusal.

@@ -22,3 +22,7 @@ after the client has given up, and misses the script's case, in which the respon
 **Cost.** None.
 
 **Change.** The manual names the versions. `ReplayClusterTest.appliesResendWithoutInvocationIdOnce` is expected to fail.
+
+**A second case,** found by a model tester who reran L6's script. `curl --aws-sigv4` signs its own resend again and keeps the caller's `attempt=1`. The node gets the same
+two requests from two forked processes of the C++ SDK that make equal calls a second apart, and both of those must apply. Merging them would lose a confirmed write (L42).
+`appliesResignedFirstAttemptOnce` is expected to fail.

@@ -13,7 +13,9 @@ for different host names, stay apart. Ledger entries keep their format.
 **Test.** `ReplayClusterTest.appliesCallsWithOneInvocationIdOnceEach` expected a copy to apply again (T2). It now expects a copy to get the
 first outcome, and a first attempt with another signature to apply. It failed before the fix.
 
-**Scripts.** Both pass; the first ran with `curl`, not the C++ SDK. The second trigger of the other is identical to a resend, and still applies once.
+**Scripts.** The first uses `curl --aws-sigv4`, and passes only while the resend falls in the same second: a later run applied 16 of 960 calls twice, because curl signs
+again ([L35](bug-l35-resend-without-id.md)). A copy that signs before libcurl, as the C++ SDK does, applied none of 1,920 twice. That SDK was not run.
+The other script passes. Its second trigger is identical to a resend, and still applies once.
 
 **Cost.** Two calls with one id, access key, item, payload and signature apply once; their requests are identical. A copy of a first
 attempt that 0.2.0 recorded just before an upgrade still applies again, since that entry's nonce is random.

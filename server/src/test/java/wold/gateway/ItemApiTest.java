@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.gateway.GatewayFixture.Reply;
 import wold.load.Refusal;
@@ -259,6 +260,22 @@ class ItemApiTest {
                         .getErrorType())
                 .isEqualTo("InternalServerError");
         assertThat(fixture.call("GetItem", GET).getText()).isEqualTo("{}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoRefusalAfterTheTableOfAnAttemptWasDeleted(boolean isCatalogReadable) {
+        fixture.catalog.storeTable(GatewayFixture.defineTable("accounts", "member_id", null));
+        fixture.catalog.available = isCatalogReadable;
+        fixture.database.scriptedResults.addAll(
+                List.of(new Result.Refused(Result.Cause.TABLE_DELETED), new Result.Refused(Result.Cause.NO_MAJORITY)));
+
+        assertThat(fixture.call(
+                                "TransactWriteItems",
+                                "{'ClientRequestToken':'order-1','TransactItems':[{'Put':" + PUT + "}]}")
+                        .getErrorType())
+                .isEqualTo("InternalServerError");
+        assertThat(fixture.database.scriptedResults).hasSize(isCatalogReadable ? 0 : 1);
     }
 
     @Test

@@ -294,11 +294,11 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
             run();
         } else if (result instanceof Result.Absent && rejection != null) {
             call.handleCatalogError(rejection.response());
-        } else if (result instanceof Result.Refused
-                && Call.isTableDeleted(result)
-                && (clientToken == null || call.hasRefreshedCatalog())) {
-            // The transaction may have committed, and a restart would draw a new token or report a missing table.
-            call.handleFailure(new Result.Unknown());
+        } else if (result instanceof Result.Refused && Call.isTableDeleted(result)) {
+            call.markPossiblyApplied();
+            // Otherwise a restart would draw a new token or report a missing table.
+            boolean canRestart = clientToken != null && !call.hasRefreshedCatalog();
+            call.handleFailure(canRestart ? result : new Result.Unknown());
         } else if (result instanceof Result.Revoked) {
             call.sendResponse(Cancellations.describeRevoked(unboundActions.length));
         } else {

@@ -1,6 +1,5 @@
 package wold.placement.map;
 
-import wold.runtime.ClusterClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
+import wold.runtime.ClusterClock;
 import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.transaction.client.Database;

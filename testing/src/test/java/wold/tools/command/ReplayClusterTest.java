@@ -108,6 +108,21 @@ class ReplayClusterTest {
 
     @Test
     @ExpectedToFail(
+            value = "L35: a first attempt that is signed again is identical to a forked process's call",
+            withExceptions = AssertionError.class)
+    void appliesResignedFirstAttemptOnce() {
+        String update = ADD.formatted("resigned", 1);
+        String[] headers = {"amz-sdk-invocation-id", "resigned", "amz-sdk-request", "attempt=1"};
+        sendRequest("UpdateItem", update, headers);
+        signingMillis += 1_000;
+        assertThat(sendRequest("UpdateItem", update, headers)
+                        .requiredAt("/Attributes/n/N")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "L42: equal calls of forked processes are identical to copies of one request",
             withExceptions = AssertionError.class)
     void appliesCallsWithOneInvocationIdAndOneSignatureOnceEach() {
