@@ -31,3 +31,7 @@ update expression, whose result is limited to 400 KB, and a large cluster's map 
 `writesNoMapForAnUpdateThatChangesNothing`, which demanded one particular fix.
 
 **Cost.** Frequent calls that change nothing wait. At 10 per second the slowest took 3.5 s instead of 1.1 s. At 20 per second and 33 loops, 17 of 400 failed instead of 13.
+
+**Limits,** found by the model tester of the fix (`map_call_rates`). The rate is measured by the clients' dates. With 12 clocks 5 s apart, 165 and 161 of 750 calls failed at
+50 per second, against none with one clock and 102 before the fix. With the profile `far`, 3 of 120 failed at 8 per second, and none before the fix. The fix stays, because
+no key change of 30 failed there, against 7 of 16.

@@ -84,3 +84,14 @@ repeats, and refuse every write of an SDK that does not number its attempts. Kee
 
 **Cost.** A restore that ends within 22 minutes of an upgrade or of an evicted deletion can take 22 minutes despite `--skip-token-wait`, also for an old backup or an export, and counts its items twice.
 A backup from that period makes each renamed copy of an upgraded table wait, unless the option is given. Map format 3 grows by up to 9 bytes per tombstone, and an upgrade writes the map once.
+
+## Open cases
+
+**Found by** the model tester of that fix. Each showed twice on real processes, and also before the fix.
+
+- `retry_without_tombstone`: a plain write's retry applies to a table that `CreateTable`, or the restore of an unrelated table, puts in place of one without a tombstone.
+- `restore_after_old_restore`: it applies twice in a table that 0.2.0 restored just before the upgrade.
+- `old_tool_rename`: the `restore` of 0.2.0 uses `CreateTable`, so its renamed copy does not count as restored, and a later restore in another cluster does not wait.
+
+The wait above does not extend to them. In the first two, it would refuse every `CreateTable`, or every plain write, for 22 minutes after an upgrade. In the third, the cluster
+gets the same requests as from any program that copies a table. `RestoredTableResendTest.appliesNoRetryToATableThatIsRecreatedAfterItsTombstoneWasEvicted` is expected to fail.

@@ -13,6 +13,9 @@ public final class ClusterClock {
     /** The stamp of a node's own request, which is safe at any age. */
     public static final long NEVER_STALE_MILLIS = Long.MAX_VALUE / 2;
 
+    /** A lower bound on the duration of a restart of every node. */
+    private static final long MIN_RESTART_MILLIS = 1_500;
+
     /** A larger advance shows that this clock has stood still for longer than a request can be old. */
     private static final long MAX_CONTINUOUS_ADVANCE_MILLIS = 4_000;
 
@@ -31,7 +34,11 @@ public final class ClusterClock {
 
     /** Returns the difference of two cluster times without the skips of restarts. */
     public static long getElapsedMillis(long startMillis, long endMillis) {
-        return (endMillis - startMillis) % RESTART_SKIP_MILLIS;
+        // A restart continues from the last logged time, which can precede startMillis.
+        long skipCount = (endMillis - startMillis + RESTART_SKIP_MILLIS / 2) / RESTART_SKIP_MILLIS;
+        return skipCount <= 0
+                ? endMillis - startMillis
+                : Math.max(MIN_RESTART_MILLIS, endMillis - startMillis - skipCount * RESTART_SKIP_MILLIS);
     }
 
     public long getMillis() {

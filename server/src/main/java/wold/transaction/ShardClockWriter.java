@@ -46,12 +46,8 @@ final class ShardClockWriter {
      * it, so that the next restart skips further.
      */
     private void skipUnloggedTime() {
-        // No entry of this group has a time that is further ahead of its logged clock.
-        long marginMillis = entryIntervalMillis + services.settings.getMaxRequestAgeMillis();
-        loggedOffsetMillis = services.clusterClock.getMillis()
-                - leader.getClockMillis()
-                + marginMillis
-                + ClusterClock.RESTART_SKIP_MILLIS;
+        loggedOffsetMillis =
+                services.clusterClock.getMillis() - leader.getClockMillis() + ClusterClock.RESTART_SKIP_MILLIS;
         leader.awaitCommit(
                 leader.appendCommand(new Command.SetClockOffset(loggedOffsetMillis), true),
                 () -> services.clusterClock.advanceTo(leader.getClockMillis() + loggedOffsetMillis, true));

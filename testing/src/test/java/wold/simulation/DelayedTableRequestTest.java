@@ -39,6 +39,22 @@ class DelayedTableRequestTest {
         assertNewerTableRemains(7, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1", "5, 0"})
+    void keepsNewerTableAfterRestartsOfAllNodes(int restartCount, long deletionSignedSeconds) {
+        signRequests(1, null);
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        for (int index = 0; index < restartCount; index++) {
+            scenario.cluster.machines.forEach(machine -> machine.killProcess(SECOND));
+            scenario.scheduler.runFor(6 * SECOND);
+        }
+
+        signRequests(deletionSignedSeconds, null);
+        assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("sent before the table");
+        signRequests(scenario.scheduler.getNanos() / SECOND, null);
+        sendSuccessfulRequest("DeleteTable", TABLE);
+    }
+
     @Test
     void acceptsTheDateOfTheCreationOnlyWithoutADelay() {
         signRequests(0, null);

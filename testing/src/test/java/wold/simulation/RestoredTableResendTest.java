@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition;
 import wold.placement.map.ClusterMap;
@@ -86,14 +87,7 @@ class RestoredTableResendTest {
         scenario.scheduler.runFor(1_320 * Scheduler.SECOND);
         sendWrite("UpdateItem", "call");
         Backup backup = createBackup();
-        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'accounts'}");
-        for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
-            List<String> names = IntStream.range(128 * batchIndex, 128 * (batchIndex + 1))
-                    .mapToObj(index -> "other" + index)
-                    .toList();
-            sendConcurrentRequests("CreateTable", names.stream().map(SimulatedApi::formatDefinition));
-            sendConcurrentRequests("DeleteTable", names.stream().map("{'TableName':'%s'}"::formatted));
-        }
+        deleteTableAndEvictTombstone();
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(STAGING_NAME));
         String publication =
                 "{'Tables':[{'TableName':'accounts','StagingTableName':'%s','SourceTableId':'%s','Epoch':%d,'SkipResendCheck':%b}]}";
@@ -103,6 +97,29 @@ class RestoredTableResendTest {
         assertThat(sendWrite("UpdateItem", "call")).isEqualTo("ResourceNotFoundException");
         api.sendSuccessfulRequest(
                 "PublishTables", publication.formatted(STAGING_NAME, backup.tableId(), backup.epoch(), true));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L8: without a tombstone, the new table lacks the id under which the write was recorded",
+            withExceptions = AssertionError.class)
+    void appliesNoRetryToATableThatIsRecreatedAfterItsTombstoneWasEvicted() {
+        sendWrite("UpdateItem", "call");
+        deleteTableAndEvictTombstone();
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        sendWrite("UpdateItem", "call");
+        assertThat(readWriteCount("accounts")).isZero();
+    }
+
+    private void deleteTableAndEvictTombstone() {
+        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'accounts'}");
+        for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
+            List<String> names = IntStream.range(128 * batchIndex, 128 * (batchIndex + 1))
+                    .mapToObj(index -> "other" + index)
+                    .toList();
+            sendConcurrentRequests("CreateTable", names.stream().map(SimulatedApi::formatDefinition));
+            sendConcurrentRequests("DeleteTable", names.stream().map("{'TableName':'%s'}"::formatted));
+        }
     }
 
     private void sendConcurrentRequests(String operation, Stream<String> bodies) {
