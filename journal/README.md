@@ -173,6 +173,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L57](bug-l57-first-call-key-expiry.md): A lagging Java client's first key expired before the documented 20 minutes.
 - [L58](bug-l58-binary-bounds-in-message.md): The error for reversed binary `BETWEEN` bounds quoted an array's identity.
 - [L60](bug-l60-recover-before-delayed-resend.md): `cluster recover` did not wait for a delayed resend.
+- [L61](bug-l61-snapshot-epoch-after-rollback.md): After a rollback and a restore, a resend was confirmed although the backup lacked its write.
 - [L62](bug-l62-examples-refuse-paid-order.md): The examples refused an order that their version of 0.1.0 had paid.
 - [L63](bug-l63-lagging-node-repeats-change.md): A lagging node executed a change of a table or key a second time.
 - [L64](bug-l64-restarts-age-tables.md): Quick restarts of all nodes let a delayed request delete a newer table.
@@ -196,6 +197,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [X13](bug-x13-revoked-key-resets-shards.md): A revoked key could reset shards (partly fixed).
 - [X15](bug-x15-removed-node-joins.md): A node that was removed before it joined could join later.
 - [X16](bug-x16-key-revoked-before-upgrade.md): A key that 0.2.0 had revoked worked after the upgrade.
+- [X17](bug-x17-admin-reads-item-keys.md): An admin key read the item keys of recent transactions.
 
 ### Hangs, refusals and delays
 

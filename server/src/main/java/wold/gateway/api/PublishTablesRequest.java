@@ -61,7 +61,7 @@ final class PublishTablesRequest implements Runnable {
                 case "StagingTableId" -> stagingTableId = parseTableId(name, json.readString());
                 case "SourceTableId" -> sourceTableId = parseTableId(name, json.readString());
                 case "SkipResendCheck" -> skipsResendCheck = json.readBoolean();
-                case "Epoch" -> epoch = json.readInt(1, Integer.MAX_VALUE);
+                case "Epoch" -> epoch = json.readInt(0, Integer.MAX_VALUE);
                 default -> throw json.createUnsupportedError();
             }
         }

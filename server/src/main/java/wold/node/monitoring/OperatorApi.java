@@ -69,7 +69,6 @@ public final class OperatorApi {
                 "DescribeReplicas",
                 (_, callback) -> renderJson(
                         current -> ReplicaInventory.createFrom(current.status(), node.getUptimeMillis()), callback));
-        readOperations.put("ScanAttempts", new ScanAttemptsOperation(node));
         return new GatewayExtensions(
                 Map.of(
                         "/health", callback -> callback.accept(Response.createText(200, TEXT, "ok\n")),
@@ -80,6 +79,9 @@ public final class OperatorApi {
                         _ -> new FoundShardsOperation(node),
                         "ResetShards",
                         requester -> new ResetShardsOperation(node, requester.accessKey()),
+                        "ScanAttempts",
+                        requester -> new ScanAttemptsOperation(
+                                node, requester.accessKey().dataRights()),
                         "FenceShards",
                         _ -> (_, callback) ->
                                 loop.getCatalog().refresh(status -> fenceShards(loop.getCatalog(), status, callback)),

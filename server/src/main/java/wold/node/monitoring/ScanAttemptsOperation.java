@@ -17,9 +17,11 @@ import wold.node.Node;
 /** {@code ScanAttempts}, with which {@code wold cluster recover} finds partial transactions. */
 final class ScanAttemptsOperation implements GatewayExtensions.AdminOperation {
     private final Node node;
+    private final boolean mayReadItems;
 
-    ScanAttemptsOperation(Node node) {
+    ScanAttemptsOperation(Node node, boolean mayReadItems) {
         this.node = node;
+        this.mayReadItems = mayReadItems;
     }
 
     @Override
@@ -39,9 +41,10 @@ final class ScanAttemptsOperation implements GatewayExtensions.AdminOperation {
         }
     }
 
-    private static String formatKey(@Nullable TableDefinition table, byte[] key) {
-        return table == null
-                ? "unknown table with id=" + KeyLayout.getTableId(key)
-                : table.name() + ": " + NodeReport.formatKey(new KeySchema(table), key);
+    private String formatKey(@Nullable TableDefinition table, byte[] key) {
+        if (table == null) {
+            return "unknown table with id=" + KeyLayout.getTableId(key);
+        }
+        return mayReadItems ? table.name() + ": " + NodeReport.formatKey(new KeySchema(table), key) : table.name();
     }
 }

@@ -177,6 +177,7 @@ public final class SnapshotApi {
                 JsonResponses.createResponse(
                         200,
                         Json.writeObject(json -> json.writeBooleanProperty("HasCut", described.hasCut())
+                                .writeBooleanProperty("IsReleased", described.isReleased())
                                 .writeNumberProperty("LeaseSeconds", described.leaseMillis() / 1000)));
             case SnapshotResult.Released _ -> Response.EMPTY_JSON;
             case Failure.UNAVAILABLE ->

@@ -10,7 +10,7 @@ import wold.item.TableDefinition;
  *
  * @param stagingTableId the {@link TableDefinition#computeUuid} that the staging table must have, or null for any
  * @param sourceTableId that of the table that was backed up, or null if it is unknown
- * @param epoch of the backup's snapshot
+ * @param epoch of the backup's snapshot, or 0 if that is not known to be in the cluster's history
  * @param skipsResendCheck whether no client can resend a write that the items have to a table of this name
  */
 public record TablePublication(

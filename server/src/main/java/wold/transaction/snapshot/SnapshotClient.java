@@ -77,6 +77,7 @@ public final class SnapshotClient {
                     states.stream().filter(state -> state.token().equals(token)).toList();
             callback.accept(new SnapshotResult.Described(
                     own.stream().anyMatch(state -> state.phase().hasReached(Phase.CUT)),
+                    own.size() == states.size() && own.stream().allMatch(state -> state.phase() == Phase.RELEASED),
                     own.stream().mapToInt(SnapshotState::leaseMillis).min().orElse(0)));
         });
     }

@@ -13,9 +13,10 @@ public sealed interface SnapshotResult {
      * The progress of the snapshot of a token.
      *
      * @param hasCut false if no shard had cut its log for the token when the call started
+     * @param isReleased whether it is the latest snapshot of every shard, and each has released it without an abort
      * @param leaseMillis the lease that the snapshot's creator chose, or 0 if there is no such snapshot
      */
-    record Described(boolean hasCut, int leaseMillis) implements SnapshotResult {}
+    record Described(boolean hasCut, boolean isReleased, int leaseMillis) implements SnapshotResult {}
 
     record Released() implements SnapshotResult {}
 

@@ -101,7 +101,13 @@ final class Backup {
                     partFile,
                     new BackupPart(
                             new BackupManifest(
-                                    BackupManifest.VERSION, name, lease.getEpoch(), startTime, snapshotTime, exported),
+                                    BackupManifest.VERSION,
+                                    name,
+                                    lease.getEpoch(),
+                                    options.workerCount == 1 ? snapshotToken : null,
+                                    startTime,
+                                    snapshotTime,
+                                    exported),
                             options.tableNames.stream().sorted().distinct().toList(),
                             precedesSnapshot));
             return progress.describeRate();

@@ -121,7 +121,8 @@ record BackupDirectory(Path path) {
                                     .sum())
                     .put("outputFormat", "DYNAMODB_JSON")
                     .put("woldTableId", table.schema().tableId())
-                    .put("woldEpoch", manifest.epoch());
+                    .put("woldEpoch", manifest.epoch())
+                    .put("woldSnapshotToken", manifest.snapshotToken());
             JsonFiles.writeFile(getExportDirectory(name).resolve(FILE_LIST_NAME), JsonFiles.encodeLines(table.files()));
             JsonFiles.writeFile(
                     getExportDirectory(name).resolve(SUMMARY_NAME), JsonFiles.encodeLines(List.of(summary)));

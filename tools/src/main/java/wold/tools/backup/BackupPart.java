@@ -51,6 +51,7 @@ record BackupPart(BackupManifest manifest, List<String> tableNames, boolean prec
                 BackupManifest.VERSION,
                 first.manifest.name(),
                 first.manifest.epoch(),
+                first.manifest.snapshotToken(),
                 Collections.min(
                         parts.stream().map(part -> part.manifest.startTime()).toList()),
                 Collections.min(

@@ -103,19 +103,27 @@ final class Restore {
         return generation;
     }
 
+    /**
+     * Returns the epoch of {@code export} if the cluster's history has its snapshot, and otherwise 0, which confirms no write.
+     * After a rollback of all disks, writes that the backup lacks have lower epochs too.
+     */
+    private int fetchVerifiedEpoch(TableExport export) {
+        String token = export.snapshotToken();
+        return token != null && SnapshotLease.isReleased(cluster, token) ? export.epoch() : 0;
+    }
+
     /** Returns false, unless {@code hasWaited}, if the cluster refuses because a resend could apply twice. */
     private boolean tryPublishTables(List<Target> targets, boolean hasWaited) {
         String publicationId = computePublicationId(
                 targets, target -> target.state().getStagingTable().creationTime());
         targets.forEach(target -> target.state().recordPublication(publicationId));
+        // All targets come from one backup or export.
+        int epoch =
+                targets.isEmpty() ? 0 : fetchVerifiedEpoch(targets.getFirst().export());
         var publications = targets.stream()
                 .map(target -> target.export()
                         .schema()
-                        .createPublication(
-                                target.state().getStagingTable(),
-                                target.name(),
-                                target.export().epoch(),
-                                hasWaited))
+                        .createPublication(target.state().getStagingTable(), target.name(), epoch, hasWaited))
                 .toList();
         AdminClient.Response response =
                 cluster.sendRequest("PublishTables", Map.of("Tables", publications), cluster.getNodes());

@@ -60,6 +60,11 @@ final class SnapshotLease implements AutoCloseable {
         return describeSnapshot(cluster, token).path("HasCut").asBoolean();
     }
 
+    /** Returns whether the snapshot of {@code token} is the cluster's latest, and every shard has completed it. */
+    static boolean isReleased(ClusterClient cluster, String token) {
+        return describeSnapshot(cluster, token).path("IsReleased").asBoolean();
+    }
+
     private static JsonNode describeSnapshot(ClusterClient cluster, String token) {
         return cluster.callOperation("DescribeSnapshot", Map.of("ClientRequestToken", token));
     }

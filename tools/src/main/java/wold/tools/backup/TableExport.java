@@ -17,16 +17,22 @@ import wold.item.TableDefinition.KeyAttribute;
 import wold.tools.cluster.CommandException;
 
 /** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0. */
-record TableExport(TableSchema schema, Path directory, List<DataFile> files, int epoch) {
+record TableExport(
+        TableSchema schema,
+        Path directory,
+        List<DataFile> files,
+        int epoch,
+        @Nullable String snapshotToken) {
     private static final int MAX_SEARCH_DEPTH = 8;
 
-    /** Only an export that Wold wrote has {@code woldTableId} and {@code woldEpoch}, since release 0.3.0. */
+    /** Only an export that Wold wrote has the members with the prefix {@code wold}, since release 0.3.0. */
     private record Summary(
             String tableArn,
 
             long itemCount,
             @JsonSetter(nulls = Nulls.SET) @Nullable String woldTableId,
-            @JsonSetter(nulls = Nulls.SET) @Nullable Integer woldEpoch) {}
+            @JsonSetter(nulls = Nulls.SET) @Nullable Integer woldEpoch,
+            @JsonSetter(nulls = Nulls.SET) @Nullable String woldSnapshotToken) {}
 
     /** {@code keys} come from the command line: a DynamoDB export does not name its table's keys. */
     static List<TableExport> readExports(Path inputDirectory, List<KeyAttribute> keys) {
@@ -64,7 +70,8 @@ record TableExport(TableSchema schema, Path directory, List<DataFile> files, int
                         table.schema(),
                         backup.getExportDirectory(table.schema().name()),
                         table.files(),
-                        manifest.epoch()))
+                        manifest.epoch(),
+                        manifest.snapshotToken()))
                 .toList();
     }
 
@@ -113,6 +120,7 @@ record TableExport(TableSchema schema, Path directory, List<DataFile> files, int
                 TableSchema.createWithTableId(tableName, keys, summary.woldTableId()),
                 summaryFile.resolveSibling(".").normalize(),
                 files,
-                Objects.requireNonNullElse(summary.woldEpoch(), 0));
+                Objects.requireNonNullElse(summary.woldEpoch(), 0),
+                summary.woldSnapshotToken());
     }
 }

@@ -9,7 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +37,11 @@ class AccessKeyClusterTest {
         sendRequest(file, "PutItem", """
                 {"TableName": "accounts", "Item": {"id": {"N": "1"}}}""").requireSuccess();
         readerFile = createKey("{\"ReadOnly\": true}");
+    }
+
+    @AfterEach
+    void restartStoppedNodes() {
+        cluster.startNodes(false);
     }
 
     @AfterAll
@@ -105,6 +113,45 @@ class AccessKeyClusterTest {
     }
 
     @Test
+    void omitsItemKeysOfAttemptsForAKeyThatCannotReadItems() throws IOException {
+        ClusterFile file = cluster.getClusterFile();
+        sendRequest(file, "CreateTable", """
+                {"TableName": "members", "KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}],
+                 "AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "S"}]}""").requireSuccess();
+        // The logs keep the entries that a member lacks.
+        cluster.stopNode("c0");
+        sendRequest(file, "TransactWriteItems", """
+                {"ClientRequestToken": "scanned", "TransactItems": [
+                 {"Put": {"TableName": "members", "Item": {"id": {"S": "private-1"}}}},
+                 {"Put": {"TableName": "members", "Item": {"id": {"S": "private-2"}}}}]}""").requireSuccess();
+        ClusterFile adminFile = createKey("{\"AdminRights\": true, \"DataRights\": false}");
+        // The last replica is that of the metadata group.
+        int shardCount = sendRequest(file, "DescribeReplicas", "{}")
+                        .parseBody()
+                        .required("Replicas")
+                        .size()
+                - 1;
+        List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
+        String logEnds = shards.stream()
+                .map("\"%1$d\": {\"Shard\": %1$d, \"Term\": 0, \"Index\": 0}"::formatted)
+                .collect(Collectors.joining(","));
+        String query = """
+                {"Shards": %s, "Attempts": [], "LostEntries": {"LogEndsByShard": {%s}}}""".formatted(shards, logEnds);
+
+        assertThat(sendRequest(file, "ScanAttempts", query)
+                        .requireSuccess()
+                        .parseBody()
+                        .toString())
+                .contains("private-");
+        assertThat(sendRequest(adminFile, "ScanAttempts", query)
+                        .requireSuccess()
+                        .parseBody()
+                        .toString())
+                .contains("members")
+                .doesNotContain("private-");
+    }
+
+    @Test
     void createsOneKeyForAResentRequest() throws IOException {
         String body = "{\"AccessKeyId\": \"WOLD0123456789ABCDEF\"}";
         createKey(body);
@@ -127,8 +174,7 @@ class AccessKeyClusterTest {
                 List.of());
     }
 
-    private static AdminClient.Response sendRequest(ClusterFile file, String operation, String body)
-            throws IOException {
+    static AdminClient.Response sendRequest(ClusterFile file, String operation, String body) throws IOException {
         try (AdminClient client = new AdminClient(file)) {
             return client.sendRequest(
                     file.getNode("a0"), operation, body.getBytes(UTF_8), AdminClient.OPERATION_TIMEOUT);
