@@ -14,3 +14,6 @@
 
 **HTTP/2.** The model tester of this fix showed that streams behind an older one were still reset (`slow_http2_reader_loses_streams`). A stream that only
 lacks the connection's window now expires with that window (`Http2Test.keepsResponseThatWaitsBehindAdvancingStreams`).
+
+**Open,** found by a model tester of the clients (`closing_connection_truncates_response`). `Http1Protocol.expireRequests` closes a closing connection once its last chunk is generated,
+before it is sent. No fix was attempted.

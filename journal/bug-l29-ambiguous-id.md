@@ -21,3 +21,5 @@ used another key than `cancel`. The launcher now sets a UTF-8 locale there too (
 
 The model tester of the clients later noticed that an id such as `-hX3k` was read as `-h`, so `cancel` printed its help and exited with 0.
 Short options are no longer clustered (`TransactionCommandClusterTest.failsForIdThatStartsLikeTheHelpOption`).
+
+**Open,** found by a model tester of the clients (`example_order_ids_collide`). jq and Node.js replace invalid UTF-8 with U+FFFD, and only the Java example checks for that. No fix was attempted.

@@ -9,3 +9,5 @@
   the loss. `key revoke` succeeds if its resend finds the key gone.
 - **Tests.** Three cases of `AccessKeyClusterTest` fail without the parser check, the logged rights and the chosen id. The three scripts pass.
 - **Cost.** An overloaded node verifies the signatures of administrative requests that it refuses.
+
+**Open,** found by a model tester who reran the script. `RequestDispatcher` answers a stale request before it checks whether the operation is audited. No fix was attempted.
