@@ -68,5 +68,5 @@ the vote to the candidate, which had been cut off, and whose log then replaced t
 
 **Cost.** One clock read for such a read. After a silence of 2 s, it waits for the leader's own confirmation.
 
-**Simulator seeds** 2,961,507 and 3,000,542 fail on 99e8153. Within 4 ms of its restore, a process answers with a write that the cluster does not have. That resembles
-the case of a crash directly after the snapshot, which was not confirmed.
+**Simulator seeds** 2,961,507 and 3,000,542 fail on 99e8153. Within 4 ms of its restore, a process answers with a write that the cluster does not have. Both traces show
+the open case of a crash directly after the snapshot: the process had received the write's entries, and completed their sync only after the restore.

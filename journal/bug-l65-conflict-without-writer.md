@@ -1,9 +1,14 @@
 # L65: a conflict without an overlapping writer
 
-**Found by** the simulator, with seed 2,952,380 on 99e8153, one of 100,000. **Open.** No fix was attempted.
+**Found by** the simulator, with seed 2,952,380 on 99e8153, one of 100,000.
 
-**Symptom.** Before any fault, a token that was sent to two nodes was cancelled with three conflicts and one failed condition. No other writer overlapped its first key. The cause is unknown.
+**Symptom.** A transaction was rightly cancelled for two conflicts, but had `TransactionConflict` for a third item too, whose last writer had been reported 368 ms before.
 
-**Test.** `SeededSimulationTest.reportsNoConflictWithoutAnOverlappingWriter` is expected to fail.
+**Cause.** A planned leader transfer had delayed that writer's `Resolve`. `OutcomeQueries` (L25) skipped its query if another item of the same shard had a certain conflict, and it queried one mark of several.
 
-**Cost.** None.
+**Fix.** It queries all marks that may belong to a reported transaction, in parallel. Only after that round does a certain conflict end the queries.
+Reporting `None` for such an item without a query was rejected, because that hides real conflicts and failed conditions.
+
+**Test.** Both cases of `FalseConflictTest.reportsNoConflictWithAReportedTransactionBesideAPendingOne` failed before, as did the seed in `SeededSimulationTest`.
+
+**Cost.** A transaction that meets the marks of several others on one shard can be cancelled one query later: a round trip to a coordinator or gateway, or up to 700 ms during a fault.

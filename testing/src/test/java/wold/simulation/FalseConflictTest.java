@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 
 /** A request that overlaps no other client's write gets no conflict. */
@@ -123,6 +124,22 @@ class FalseConflictTest {
         scenario.scheduler.runFor(offsetMillis * MILLISECOND);
 
         assertWritersAreCancelledWithin(55);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 100})
+    void reportsNoConflictWithAReportedTransactionBesideAPendingOne(int offsetMillis) {
+        String pendingKey = scenario.createKey(REMOTE_SHARD);
+        scenario.scheduler.scheduleTask(250 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
+        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+        scenario.dropReplication(scenario.getLeader(NEIGHBOR_SHARD), NEIGHBOR_SHARD);
+        scenario.startWrite(
+                SITE_A, scenario.createTransaction(scenario.createKey(NEIGHBOR_SHARD), pendingKey), _ -> {});
+        scenario.scheduler.runFor(offsetMillis * MILLISECOND);
+
+        Result result = scenario.sendOnce(SITE_A, scenario.createTransaction(key, pendingKey));
+
+        assertThat(((Result.Cancelled) result).reasons()).containsExactly(Reason.NONE, Reason.CONFLICT);
     }
 
     /** The query takes one round trip to the gateway, and the cancellation another. */

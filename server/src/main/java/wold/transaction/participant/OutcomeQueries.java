@@ -1,8 +1,8 @@
 package wold.transaction.participant;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
@@ -19,7 +19,7 @@ final class OutcomeQueries {
     private static final int RESEND_MILLIS = 50;
 
     /** {@code queryId} is that of the first query that was sent after the writer's arrival. */
-    private record Writer(int queryId, int requestBytes, Runnable retry) {}
+    private record Writer(int queryId, Runnable answerHandler) {}
 
     /** The queries about one vote. */
     static final class State {
@@ -38,6 +38,9 @@ final class OutcomeQueries {
 
     private final LoopServices services;
     private final TailItems items;
+
+    /** Set while a writer is evaluated after all its queries have ended. */
+    private boolean isRetrying;
 
     OutcomeQueries(LoopServices services, TailItems items) {
         this.services = services;
@@ -60,14 +63,31 @@ final class OutcomeQueries {
      */
     boolean queryConflict(ShardLeader leader, List<Operation> operations, long minAgeNanos, Runnable retry) {
         long sendNanos = services.markClock.getNanos() - minAgeNanos;
-        Vote vote = findQueriedVote(leader, operations, sendNanos);
-        if (vote == null) {
+        List<Vote> votes = listQueriedVotes(leader, operations, sendNanos);
+        if (votes.isEmpty()) {
             return false;
         }
         int requestBytes = PayloadSizes.getOperationBytes(operations);
         if (services.admission.checkVoteMemory(services.memory.getWriteBudget(requestBytes)) != null) {
             return false;
         }
+        services.memory.reserveWrite(requestBytes);
+        int[] unansweredCount = {votes.size()};
+        Runnable answerHandler = () -> {
+            if (--unansweredCount[0] == 0) {
+                services.memory.releaseWrite(requestBytes);
+                isRetrying = true;
+                retry.run();
+                isRetrying = false;
+            }
+        };
+        for (Vote vote : votes) {
+            queryVote(vote, sendNanos, answerHandler);
+        }
+        return true;
+    }
+
+    private void queryVote(Vote vote, long sendNanos, Runnable answerHandler) {
         State state = vote.queries == null ? createState(vote) : vote.queries;
         if (state.writers.isEmpty()) {
             restartTimeout(state);
@@ -78,9 +98,7 @@ final class OutcomeQueries {
         }
         state.maxSendNanos = Math.max(state.maxSendNanos, sendNanos);
         sendQuery(vote, state);
-        services.memory.reserveWrite(requestBytes);
-        state.writers.add(new Writer(state.lastQueryId, requestBytes, retry));
-        return true;
+        state.writers.add(new Writer(state.lastQueryId, answerHandler));
     }
 
     void handleOutcomePending(ShardLeader leader, Message.OutcomeQuery query) {
@@ -136,24 +154,26 @@ final class OutcomeQueries {
 
     private void resumeWriters(State state, int maxQueryId) {
         while (!state.writers.isEmpty() && state.writers.getFirst().queryId <= maxQueryId) {
-            Writer writer = state.writers.removeFirst();
-            services.memory.releaseWrite(writer.requestBytes);
-            writer.retry.run();
+            state.writers.removeFirst().answerHandler.run();
         }
     }
 
-    /** Returns null if any conflict needs no query. */
-    private @Nullable Vote findQueriedVote(ShardLeader leader, List<Operation> operations, long sendNanos) {
-        Vote queriedVote = null;
+    /**
+     * One certain conflict cancels the writer, but the reasons of its other items need their queries too. After those, it
+     * returns no vote beside a certain conflict, so that a succession of new marks cannot delay the writer.
+     */
+    private List<Vote> listQueriedVotes(ShardLeader leader, List<Operation> operations, long sendNanos) {
+        List<Vote> votes = new ArrayList<>();
         for (Operation operation : operations) {
-            if (items.findConflictingMark(leader, operation) instanceof Vote vote) {
-                if (!needsQuery(vote, sendNanos)) {
-                    return null;
+            if (items.findConflictingMark(leader, operation) instanceof Vote vote && !votes.contains(vote)) {
+                if (needsQuery(vote, sendNanos)) {
+                    votes.add(vote);
+                } else if (isRetrying) {
+                    return List.of();
                 }
-                queriedVote = vote;
             }
         }
-        return queriedVote;
+        return List.copyOf(votes);
     }
 
     private boolean needsQuery(Vote vote, long sendNanos) {
