@@ -15,5 +15,7 @@
 **HTTP/2.** The model tester of this fix showed that streams behind an older one were still reset (`slow_http2_reader_loses_streams`). A stream that only
 lacks the connection's window now expires with that window (`Http2Test.keepsResponseThatWaitsBehindAdvancingStreams`).
 
-**Open,** found by a model tester of the clients (`closing_connection_truncates_response`). `Http1Protocol.expireRequests` closes a closing connection once its last chunk is generated,
-before it is sent. No fix was attempted.
+**`Connection: close`,** found by a model tester of the clients (`closing_connection_truncates_response`). `Http1Protocol` had its own timeout, 20 s from the
+last request, which closed the connection once the last chunk was generated, before it was sent. That timeout is deleted: the progress check of `HttpConnection`
+also covers a connection whose output has ended (`ClosingConnectionTest`). The tester's script was not kept. A new one reads seven responses of 5 to 8 MB at
+100 KB/s: the old code truncated one, the new code none.

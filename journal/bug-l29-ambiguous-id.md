@@ -22,4 +22,6 @@ used another key than `cancel`. The launcher now sets a UTF-8 locale there too (
 The model tester of the clients later noticed that an id such as `-hX3k` was read as `-h`, so `cancel` printed its help and exited with 0.
 Short options are no longer clustered (`TransactionCommandClusterTest.failsForIdThatStartsLikeTheHelpOption`).
 
-**Open,** found by a model tester of the clients (`example_order_ids_collide`). jq and Node.js replace invalid UTF-8 with U+FFFD, and only the Java example checks for that. No fix was attempted.
+**Invalid UTF-8 in the other examples,** found by a model tester of the clients (`example_order_ids_collide`). jq and Node.js replace invalid bytes with U+FFFD,
+so two order ids shared one key, and the second order was reported as committed without a debit. The CLI and JavaScript examples now refuse an id with U+FFFD,
+even a validly encoded one (`ExamplesClusterTest.refusesOrderIdThatIsNotUtf8`). The tester's script was not kept. A new one shows the bug on the old code only.

@@ -10,4 +10,7 @@
 - **Tests.** Three cases of `AccessKeyClusterTest` fail without the parser check, the logged rights and the chosen id. The three scripts pass.
 - **Cost.** An overloaded node verifies the signatures of administrative requests that it refuses.
 
-**Open,** found by a model tester who reran the script. `RequestDispatcher` answers a stale request before it checks whether the operation is audited. No fix was attempted.
+**Stale requests,** found by a model tester who reran the script. `RequestDispatcher` refused a request that had waited in a starting or paused node before it
+checked whether the operation is audited. It now logs that refusal like the others (`ArrivalStampTest.auditsAndRefusesStaleAdministrativeRequest`).
+The test first captured nothing, because the server's tests had no SLF4J provider. `access/audit_omits_refused_requests` passes, and a `DeleteTable` that waits
+in a node paused for 6 s is logged only with the fix.

@@ -3,6 +3,11 @@
 set -euo pipefail
 readonly usage="usage: purchase.sh CLUSTER_JSON ORDER_ID"
 readonly cluster_file=${1:?$usage} order_id=${2:?$usage}
+# jq replaces invalid bytes with U+FFFD, which would give different orders one key.
+if jq -en --arg order_id "$order_id" '$order_id | contains("\ufffd")' >/dev/null; then
+  echo "ORDER_ID=$order_id is not valid UTF-8, or contains U+FFFD" >&2
+  exit 2
+fi
 
 AWS_ACCESS_KEY_ID=$(jq -er .access_key_id "$cluster_file")
 AWS_SECRET_ACCESS_KEY=$(jq -er .secret_access_key "$cluster_file")

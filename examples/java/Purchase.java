@@ -19,9 +19,9 @@ static final int MAX_SETUP_ATTEMPTS = 20;
 static final String UNRESOLVED = "unresolved; run again with the same order id";
 
 void main(String[] arguments) throws IOException, GeneralSecurityException, InterruptedException {
-        if (String.join("", arguments).contains("\uFFFD")) {
-            throw new IllegalArgumentException("an argument is not valid in the locale's encoding");
-        }
+    if (String.join("", arguments).contains("\uFFFD")) {
+        throw new IllegalArgumentException("an argument is not valid in the locale's encoding");
+    }
     if (arguments.length != 2) {
         System.err.println("usage: Purchase.java CLUSTER_JSON ORDER_ID");
         System.exit(2);

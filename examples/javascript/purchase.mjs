@@ -111,6 +111,11 @@ if (!orderId) {
   console.error("usage: node purchase.mjs CLUSTER_JSON ORDER_ID");
   process.exit(2);
 }
+// Node.js replaces invalid bytes with U+FFFD, which would give different orders one key.
+if (orderId.includes("\uFFFD")) {
+  console.error(`ORDER_ID=${orderId} is not valid UTF-8, or contains U+FFFD`);
+  process.exit(2);
+}
 const client = createClient(clusterFile);
 const hasTables = await callWithRetries(() => createTables(client));
 const outcome = hasTables && await callWithRetries(() => payOrder(client, orderId, 30));

@@ -3,23 +3,33 @@ package wold.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+import org.slf4j.simple.SimpleLogger;
 import wold.gateway.http.ArrivalContext;
+import wold.gateway.http.Response;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 import wold.node.process.ClientListener;
@@ -29,6 +39,8 @@ import wold.runtime.ClusterClock;
 /** Requests wait in the kernel's queues of real sockets, while a manual clock advances. */
 @Timeout(60)
 class ArrivalStampTest {
+    private static final String PUT_BODY = "{'TableName':'accounts','Item':{'member_id':{'S':'m'}}}";
+
     private final GatewayFixture fixture = new GatewayFixture();
     private final ClusterClock clusterClock = new ClusterClock(fixture);
     private final EventLoop loop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()).next();
@@ -39,7 +51,12 @@ class ArrivalStampTest {
 
     ArrivalStampTest() {
         fixture.arrivals = new ArrivalContext(clusterClock, 4_000, SocketQueues::countUnreadBytes);
-        gateway = fixture.createGateway(loop, GatewayExtensions.NONE, GatewaySettings.DEFAULT);
+        var extensions = new GatewayExtensions(
+                Map.of(),
+                Map.of("Echo", _ -> (body, callback) -> callback.accept(Response.createJson(200, body))),
+                Map.of(),
+                Map.of());
+        gateway = fixture.createGateway(loop, extensions, GatewaySettings.DEFAULT);
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         listener = new ClientListener(loop, address, clusterClock, (channel, acceptMillis) -> {
             acceptedChannels.add(channel);
@@ -77,6 +94,27 @@ class ArrivalStampTest {
         runTicks(10_000 / tickMillis + 1, tickMillis);
         runOnLoop(() -> acceptedChannels.getLast().config().setAutoRead(true));
         assertRefusedAndClosed(socket);
+        assertServesNewConnection();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DeleteTable", "Echo"})
+    void auditsAndRefusesStaleAdministrativeRequest(String operation) throws Exception {
+        Socket socket = assertServesNewConnection();
+        holdRequestInSocket(socket, operation, "{'TableName':'accounts'}");
+        runTicks(1, 10_000);
+        var log = new ByteArrayOutputStream();
+        PrintStream originalError = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        int originalLevel = replaceAuditLogLevel(Level.INFO.toInt());
+        try {
+            runOnLoop(() -> acceptedChannels.getLast().config().setAutoRead(true));
+            assertRefusedAndClosed(socket);
+        } finally {
+            replaceAuditLogLevel(originalLevel);
+            System.setErr(originalError);
+        }
+        assertThat(log.toString(UTF_8)).containsPattern("operation=" + operation + " caller=ROOT.* status=503");
         assertServesNewConnection();
     }
 
@@ -200,9 +238,24 @@ class ArrivalStampTest {
         return socket;
     }
 
+    /** Returns the previous level. SimpleLogger has no setter, and the fuzz tests would log 20,000 lines. */
+    @CanIgnoreReturnValue
+    private static int replaceAuditLogLevel(int level) throws ReflectiveOperationException {
+        Field levelField = SimpleLogger.class.getDeclaredField("currentLogLevel");
+        levelField.setAccessible(true);
+        Logger logger = LoggerFactory.getLogger("Audit");
+        int previousLevel = levelField.getInt(logger);
+        levelField.setInt(logger, level);
+        return previousLevel;
+    }
+
     private void holdWriteInSocket(Socket socket) throws IOException {
+        holdRequestInSocket(socket, "PutItem", PUT_BODY);
+    }
+
+    private void holdRequestInSocket(Socket socket, String operation, String singleQuotedBody) throws IOException {
         runOnLoop(() -> acceptedChannels.getLast().config().setAutoRead(false));
-        sendWrite(socket);
+        sendRequest(socket, operation, singleQuotedBody);
         runOnLoop(() -> {
             while (SocketQueues.countUnreadBytes(acceptedChannels.getLast()) == 0) {
                 Thread.onSpinWait();
@@ -233,8 +286,12 @@ class ArrivalStampTest {
     }
 
     private void sendWrite(Socket socket) throws IOException {
-        byte[] body = GatewayFixture.encodeJson("{'TableName':'accounts','Item':{'member_id':{'S':'m'}}}");
-        String target = SignatureHeaders.TARGET_PREFIX + "PutItem";
+        sendRequest(socket, "PutItem", PUT_BODY);
+    }
+
+    private void sendRequest(Socket socket, String operation, String singleQuotedBody) throws IOException {
+        byte[] body = GatewayFixture.encodeJson(singleQuotedBody);
+        String target = SignatureHeaders.TARGET_PREFIX + operation;
         RequestSigner.Signature signature = new RequestSigner(
                         GatewayFixture.ROOT_KEY.id(), GatewayFixture.ROOT_KEY.secret(), GatewayFixture.REGION)
                 .sign(TestServer.HOST, target, body, 0, body.length, fixture.getWallMillis());

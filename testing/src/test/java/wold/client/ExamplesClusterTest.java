@@ -138,6 +138,18 @@ class ExamplesClusterTest {
                 .endsWith("balance 100");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"cli", "javascript", "java"})
+    void refusesOrderIdThatIsNotUtf8(String language) throws Exception {
+        // ProcessBuilder cannot pass an invalid byte sequence.
+        List<String> command = new ArrayList<>(List.of("bash", "-c", "exec \"$@\" $'M\\xfcller'", "bash"));
+        command.addAll(createExampleCommand(language));
+        command.add(cluster.getClusterFilePath().toString());
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("is not valid");
+        assertThat(process.waitFor()).isNotZero();
+    }
+
     @Test
     void failsOverInJavaExampleWhileFirstNodeIsDown() throws Exception {
         routeThroughProxy("a0");
@@ -183,15 +195,18 @@ class ExamplesClusterTest {
                         Map.of("member_id", Map.of("S", language + "-member"), "balance", Map.of("N", balance))));
     }
 
-    /** Returns what the example prints after the order id. */
-    private String runExample(String language, String orderId) throws Exception {
-        List<String> program = switch (language) {
+    private static List<String> createExampleCommand(String language) {
+        return switch (language) {
             case "cli" -> List.of("../examples/cli/purchase.sh");
             case "python" -> List.of("python3", "../examples/python/purchase.py");
             case "javascript" -> List.of("node", "../examples/javascript/purchase.mjs");
             default -> createJavaCommand("../examples/java/Purchase.java");
         };
-        String output = runProgram(program, proxyFile.toString(), orderId);
+    }
+
+    /** Returns what the example prints after the order id. */
+    private String runExample(String language, String orderId) throws Exception {
+        String output = runProgram(createExampleCommand(language), proxyFile.toString(), orderId);
         assertThat(faults)
                 .as("faults that no request met, with output=%s", output)
                 .isEmpty();

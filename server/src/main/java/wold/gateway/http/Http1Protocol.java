@@ -59,8 +59,8 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     /** When the first byte of the incomplete request arrived. */
     private long receiveStartNanos = NEVER;
 
-    /** When the connection took its last request. Later input is discarded. */
-    private long closingNanos = NEVER;
+    /** Whether the connection has taken its last request. Later input is discarded. */
+    private boolean isClosing;
 
     private boolean isShutdownAnnounced;
     private boolean hasResponded;
@@ -84,7 +84,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
-            if (closingNanos == NEVER) {
+            if (!isClosing) {
                 handleMessage((HttpObject) message);
             }
         } finally {
@@ -175,7 +175,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         lastExchange.closesConnection = true;
         receiving = null;
         receiveStartNanos = NEVER;
-        closingNanos = server.getNanos();
+        isClosing = true;
     }
 
     @Override
@@ -243,8 +243,6 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
                 receiving = addExchange(server.acquireHeaders());
             }
             receiving.failByTimeout();
-        } else if (closingNanos < cutoffNanos && exchanges.isEmpty()) {
-            connection.close();
         }
     }
 
@@ -270,7 +268,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         if (delayedWrite != null) {
             delayedWrite.write = null;
         }
-        closingNanos = server.getNanos();
+        isClosing = true;
         setPartialHeadBytes(0);
         for (Http1Exchange exchange; (exchange = exchanges.poll()) != null; ) {
             exchange.abandonRequest();
@@ -294,7 +292,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
             server.evictConnectionsIfFull();
-            if (closingNanos != NEVER) {
+            if (isClosing) {
                 input.skipBytes(input.readableBytes());
                 return;
             }

@@ -275,7 +275,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void enforceTimeouts(long transferCutoffNanos, long idleCutoffNanos) {
-        if (unsentBytes > 0) {
+        if (unsentBytes > 0 || outputEnded) {
             measureOutputProgress();
             if (progressNanos < transferCutoffNanos) {
                 close();
