@@ -177,7 +177,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L62](bug-l62-examples-refuse-paid-order.md): The examples refused an order that their version of 0.1.0 had paid.
 - [L63](bug-l63-lagging-node-repeats-change.md): A lagging node executed a change of a table or key a second time.
 - [L64](bug-l64-restarts-age-tables.md): Quick restarts of all nodes let a delayed request delete a newer table.
-- [L65](bug-l65-conflict-without-writer.md): A conflict without an overlapping writer (open).
+- [L65](bug-l65-conflict-without-writer.md): A conflict without an overlapping writer.
 
 ### Security
 
