@@ -94,4 +94,13 @@ A backup from that period makes each renamed copy of an upgraded table wait, unl
 - `old_tool_rename`: the `restore` of 0.2.0 uses `CreateTable`, so its renamed copy does not count as restored, and a later restore in another cluster does not wait.
 
 The wait above does not extend to them. In the first two, it would refuse every `CreateTable`, or every plain write, for 22 minutes after an upgrade. In the third, the cluster
-gets the same requests as from any program that copies a table. `RestoredTableResendTest.appliesNoRetryToATableThatIsRecreatedAfterItsTombstoneWasEvicted` is expected to fail.
+gets the same requests as from any program that copies a table.
+
+**Fix for evicted tombstones.** A name without a tombstone takes its original id from its hash, so an eviction no longer changes it. If a table or tombstone of another name has that
+id, the table uses its own, as before. `RestoredTableResendTest.appliesNoRetryToATableThatIsRecreatedAfterItsTombstoneWasEvicted` failed before, and
+`TableDeletionsTest.givesNoNameTheOriginalIdOfAnother` covers a collision.
+
+**Cost.** Each plain write carries 8 more bytes to its leader, and its key is copied twice.
+
+**What stays open** is a name that an earlier release has used, or whose 30-bit hash collides. That release's records have the table's own id, and its map does not
+keep the name of a deleted table. `TableDeletionsTest.givesANewTableTheIdOfOneThatAnEarlierReleaseDeleted` is expected to fail.

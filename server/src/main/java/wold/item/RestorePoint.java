@@ -18,7 +18,11 @@ public record RestorePoint(int originalTableId, int deletionNumber, int previous
     public static final RestorePoint NONE = new RestorePoint(0, 0, 0, 0);
 
     public boolean isPresent() {
-        return originalTableId != 0 || deletionNumber != 0;
+        return originalTableId != 0 || mayRevertWrites();
+    }
+
+    public boolean mayRevertWrites() {
+        return deletionNumber > 0;
     }
 
     /** Returns the key that the item of {@code key} had in the original table. */

@@ -72,7 +72,7 @@ public record RecordOrigin(long word) {
                 + (((int) (word >>> (DATE_BITS + EPOCH_BITS)) - currentDeletionCount) << shift >> shift);
         boolean isInBackup = deletionCount >= restorePoint.previousDeletionNumber()
                 && compressEpoch(getEpoch()) < compressEpoch(restorePoint.epoch());
-        return restorePoint.deletionNumber() > 0
+        return restorePoint.mayRevertWrites()
                 && (!isKnown() || (deletionCount < restorePoint.deletionNumber() && !isInBackup));
     }
 

@@ -114,6 +114,21 @@ class DelayedTableRequestTest {
     }
 
     @Test
+    void keepsNewerTableAfterAnotherCallThatIsDatedAnHourAhead() {
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        signRequests(1, "delete");
+        sendSuccessfulRequest("DeleteTable", TABLE);
+        signRequests(2, "create");
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        signRequests(3_600, "unrelated");
+        sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("unrelated"));
+
+        signRequests(5, "delete");
+        assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("had no effect");
+        sendSuccessfulRequest("Scan", TABLE);
+    }
+
+    @Test
     void keepsNewerTableAfterAFirstAttemptThatIsDatedAfterItsRetry() {
         assertThat(repeatDeletionWithLaterDate(false)).contains("had no effect");
         sendSuccessfulRequest("Scan", TABLE);

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition;
 import wold.placement.map.ClusterMap;
@@ -100,9 +99,6 @@ class RestoredTableResendTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L8: without a tombstone, the new table lacks the id under which the write was recorded",
-            withExceptions = AssertionError.class)
     void appliesNoRetryToATableThatIsRecreatedAfterItsTombstoneWasEvicted() {
         sendWrite("UpdateItem", "call");
         deleteTableAndEvictTombstone();

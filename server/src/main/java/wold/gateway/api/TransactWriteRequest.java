@@ -136,8 +136,9 @@ final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     private void bindOperation(KeySchema schema, Operation operation) {
         operations.add(operation);
-        if (WritePrograms.isWrite(operation.program())) {
-            restorePoints.add(schema.getTable().history().restorePoint());
+        RestorePoint restorePoint = schema.getTable().history().restorePoint();
+        if (restorePoint.mayRevertWrites() && WritePrograms.isWrite(operation.program())) {
+            restorePoints.add(restorePoint);
         }
     }
 

@@ -47,7 +47,7 @@ final class TransactionStatusRequests {
     private static void checkCommit(Call call, Result commit, BiConsumer<Database, Consumer<Result>> sendRequest) {
         List<RestorePoint> restorePoints = call.getContext().catalog().getTables().stream()
                 .map(table -> table.history().restorePoint())
-                .filter(restorePoint -> restorePoint.deletionNumber() > 0)
+                .filter(RestorePoint::mayRevertWrites)
                 .toList();
         if (restorePoints.isEmpty()) {
             handleResult(call, commit);

@@ -155,7 +155,9 @@ public final class MapCatalog implements Catalog {
                     }
                     TableDefinition table = stampActivation(
                             definition.withState(map.nextTableId(), false),
-                            map.tableDeletions().createPointForNewTable(definition.name()));
+                            map.tableDeletions()
+                                    .createPointForNewTable(
+                                            definition.name(), map.tables().values()));
                     onEvaluated.accept(table);
                     return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(table));
                 },
@@ -242,7 +244,11 @@ public final class MapCatalog implements Catalog {
                 return new Outcome(map, MapStatus.UNRECORDED_DELETION);
             }
             RestorePoint restorePoint = map.tableDeletions()
-                    .createPointForRestoredTable(publication.name(), publication.sourceTableId(), publication.epoch());
+                    .createPointForRestoredTable(
+                            publication.name(),
+                            publication.sourceTableId(),
+                            publication.epoch(),
+                            changed.tables().values());
             changed = changed.withoutTable(table.name())
                     .withTable(stampActivation(publication.applyTo(table), restorePoint));
         }

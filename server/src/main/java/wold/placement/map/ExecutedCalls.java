@@ -2,7 +2,6 @@ package wold.placement.map;
 
 import java.util.List;
 import java.util.stream.Stream;
-import wold.item.TableHistory;
 
 /** The latest calls of clients that were executed against the map, newest first, so that no other attempt of one changes it. */
 public record ExecutedCalls(List<Entry> entries) {
@@ -35,15 +34,14 @@ public record ExecutedCalls(List<Entry> entries) {
                 > MAX_LOW_RATE_COUNT;
     }
 
-    /** Also removes the calls whose signatures have expired. */
+    /** Only the count evicts a call, since the date of {@code requester} can be wrong by any amount. */
     ExecutedCalls withCall(Requester requester) {
         if (requester.callId() == Requester.NO_CALL_ID) {
             return this;
         }
-        long minSignedSeconds = requester.signedSeconds() - TableHistory.MAX_REQUEST_DELAY_MILLIS / 1000;
         return new ExecutedCalls(Stream.concat(
                         Stream.of(new Entry(requester.callId(), requester.signedSeconds(), requester.isFirstAttempt())),
-                        entries.stream().filter(entry -> entry.signedSeconds() >= minSignedSeconds))
+                        entries.stream())
                 .limit(MAX_ENTRY_COUNT)
                 .toList());
     }

@@ -3,6 +3,7 @@ package wold.placement.map;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public record TableDeletions(int count, int evictedNumber, long evictedMillis, L
     static final TableDeletions UNRECORDED = new TableDeletions(1, 1, UNKNOWN_MILLIS, List.of());
 
     static final int MAX_TOMBSTONE_COUNT = 1_024;
+
+    /** Separates the ids from names' hashes from the ids of tables. */
+    private static final int MIN_HASH_ID = 1 << 30;
 
     /** Exceeds the deletions that a recovery can lose. */
     private static final int RECOVERY_GAP = 1 << 16;
@@ -130,18 +134,33 @@ public record TableDeletions(int count, int evictedNumber, long evictedMillis, L
                         .toList());
     }
 
-    public RestorePoint createPointForNewTable(String name) {
-        return new RestorePoint(findTombstone(name).originalTableId(), 0, 0, 0);
+    public RestorePoint createPointForNewTable(String name, Collection<TableDefinition> tables) {
+        return new RestorePoint(selectOriginalId(findTombstone(name), tables), 0, 0, 0);
     }
 
     /** The table's items are those of {@code sourceTableId} in the snapshot of {@code epoch}. */
-    public RestorePoint createPointForRestoredTable(String name, @Nullable UUID sourceTableId, int epoch) {
+    public RestorePoint createPointForRestoredTable(
+            String name, @Nullable UUID sourceTableId, int epoch, Collection<TableDefinition> tables) {
         Tombstone last = findTombstone(name);
         return new RestorePoint(
-                last.originalTableId(),
+                selectOriginalId(last, tables),
                 last.number(),
                 last.previousNumber(),
                 last.isOfTable(sourceTableId) ? epoch : 0);
+    }
+
+    /**
+     * A name without a tombstone gets its id from its hash, and so gets the same one after an eviction. Returns 0, for the
+     * table's own id, if another name has that id.
+     */
+    private int selectOriginalId(Tombstone last, Collection<TableDefinition> tables) {
+        if (last.originalTableId() != 0) {
+            return last.originalTableId();
+        }
+        int hashId = (int) (last.nameHash() & (MIN_HASH_ID - 1)) | MIN_HASH_ID;
+        boolean isUsed = tables.stream().anyMatch(table -> table.getOriginalId() == hashId)
+                || tombstones.stream().anyMatch(tombstone -> tombstone.originalTableId() == hashId);
+        return isUsed ? 0 : hashId;
     }
 
     /** A name without a tombstone may have had an evicted one, of an unknown table. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.ConflictMode;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
@@ -95,6 +96,31 @@ class TableDeletionsTest {
         assertThat(deletions.tombstones().getFirst().clusterMillis()).isEqualTo(5);
     }
 
+    @Test
+    void givesNoNameTheOriginalIdOfAnother() {
+        int hashId = TableDeletions.NONE
+                .createPointForNewTable("accounts", List.of())
+                .originalTableId();
+        TableDefinition other = createTable(hashId, "other");
+
+        assertThat(hashId).isPositive();
+        assertThat(TableDeletions.NONE.createPointForNewTable("accounts", List.of(other)))
+                .isEqualTo(RestorePoint.NONE);
+        assertThat(TableDeletions.NONE.withDeletion(other, 5).createPointForNewTable("accounts", List.of()))
+                .isEqualTo(RestorePoint.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L8: an earlier release keeps neither the name nor the id of a deleted table",
+            withExceptions = AssertionError.class)
+    void givesANewTableTheIdOfOneThatAnEarlierReleaseDeleted() {
+        assertThat(decodeDeletionsOfFormat2()
+                        .createPointForNewTable(ACCOUNTS.name(), List.of())
+                        .originalTableId())
+                .isEqualTo(ACCOUNTS.id());
+    }
+
     private static boolean mayLackOriginalId(TableDeletions deletions, long clusterMillis) {
         return deletions.mayLackOriginalId(ACCOUNTS.name(), ACCOUNTS.computeUuid(), clusterMillis);
     }
@@ -116,7 +142,7 @@ class TableDeletionsTest {
     }
 
     private static RestorePoint createRestorePoint(TableDeletions deletions) {
-        return deletions.createPointForRestoredTable(ACCOUNTS.name(), ACCOUNTS.computeUuid(), 1);
+        return deletions.createPointForRestoredTable(ACCOUNTS.name(), ACCOUNTS.computeUuid(), 1, List.of());
     }
 
     private static TableDefinition createTable(int id, String name) {
