@@ -281,6 +281,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H76](bug-h76-recover-under-writes.md): `cluster recover` failed while clients kept writing.
 - [H77](bug-h77-large-decline.md): A decline whose returned items exceeded one request never got an outcome.
 - [H78](bug-h78-drain-truncates-responses.md): SIGTERM truncated responses that were still being sent.
+- [H80](bug-h80-drain-drops-uploads.md): SIGTERM dropped requests that were still being uploaded.
+- [H81](bug-h81-decline-upload.md): A large decline stayed `Unresolved` on a slow link or behind a proxy.
 
 ### Tests
 

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
 import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
 import software.amazon.awssdk.services.dynamodb.model.ConditionalCheckFailedException;
@@ -21,8 +24,10 @@ import wold.client.RetryLoop.DeadlineException;
 /** One call of {@link WoldClient#writeTransaction}. It returns only an outcome that the idempotency item holds. */
 final class IdempotentWrite {
     private static final Set<String> RETRYABLE_CODES = Set.of("TransactionConflict", "ThrottlingError");
-    private static final Set<String> INVALID_REQUEST_CODES =
-            Set.of("ValidationException", "RequestEntityTooLargeException");
+    private static final int MAX_ITEM_BYTES = 400 << 10;
+
+    /** Returned items above this size can be the reason why the upload of a decline fails. */
+    private static final int LARGE_DECLINE_BYTES = 16 << 10;
 
     private final RetryLoop loop;
     private final String tableName;
@@ -91,25 +96,32 @@ final class IdempotentWrite {
             return null;
         }
         List<CancellationReason> callerReasons = List.copyOf(reasons.subList(0, reasons.size() - 1));
+        long itemBytes = callerReasons.stream()
+                .mapToLong(reason -> computeMinBytes(reason.item()))
+                .sum();
+        var requestCount = new AtomicInteger();
         try {
-            return recordDecline(callerReasons, true);
+            return recordDecline(callerReasons, () -> {
+                boolean isLateResend = requestCount.incrementAndGet() > 1 && loop.hasUsedHalfOfDeadline();
+                return itemBytes <= (isLateResend ? LARGE_DECLINE_BYTES : MAX_ITEM_BYTES);
+            });
         } catch (DynamoDbException e) {
             if (!isInvalidRequest(e) || callerReasons.stream().noneMatch(CancellationReason::hasItem)) {
                 throw e;
             }
             // Together, the returned items exceed the size or nesting limit of one item, or the size limit of a
             // request.
-            return recordDecline(callerReasons, false);
+            return recordDecline(callerReasons, () -> false);
         }
     }
 
-    /** Inserts the decline, unless the key has an outcome, and returns the key's outcome. */
-    private @Nullable Outcome recordDecline(List<CancellationReason> reasons, boolean includesItems)
+    /** Inserts the decline, unless the key has an outcome, and returns the key's outcome. Calls {@code includesItems} for each request. */
+    private @Nullable Outcome recordDecline(List<CancellationReason> reasons, BooleanSupplier includesItems)
             throws DeadlineException {
         while (true) {
             try {
                 loop.sendRequest((client, timeout) -> client.putItem(request -> request.tableName(tableName)
-                        .item(keyItem.encodeDecline(reasons, includesItems))
+                        .item(keyItem.encodeDecline(reasons, includesItems.getAsBoolean()))
                         .conditionExpression(IdempotencyItem.ABSENCE_CONDITION)
                         .overrideConfiguration(timeout)));
                 return new Outcome.Declined(reasons);
@@ -121,8 +133,36 @@ final class IdempotentWrite {
         }
     }
 
+    /** Returns a lower bound of the size of {@code item}. */
+    private static long computeMinBytes(Map<String, AttributeValue> item) {
+        return item.entrySet().stream()
+                .mapToLong(member -> member.getKey().length() + computeMinBytes(member.getValue()))
+                .sum();
+    }
+
+    private static long computeMinBytes(AttributeValue value) {
+        return switch (value.type()) {
+            case S -> value.s().length();
+            case B -> value.b().asByteArrayUnsafe().length;
+            case SS -> value.ss().stream().mapToLong(String::length).sum();
+            case BS ->
+                value.bs().stream()
+                        .mapToLong(bytes -> bytes.asByteArrayUnsafe().length)
+                        .sum();
+            case NS -> value.ns().size();
+            case L ->
+                value.l().stream()
+                        .mapToLong(element -> 1 + computeMinBytes(element))
+                        .sum();
+            case M -> computeMinBytes(value.m());
+            default -> 1;
+        };
+    }
+
+    /** A proxy's status 413 has no error code. */
     private static boolean isInvalidRequest(DynamoDbException error) {
-        return INVALID_REQUEST_CODES.contains(RetryLoop.getErrorCode(error));
+        return RetryLoop.getErrorCode(error).equals("ValidationException")
+                || error.statusCode() == HttpStatusCode.REQUEST_TOO_LONG;
     }
 
     /** Returns null if the key has no item. */

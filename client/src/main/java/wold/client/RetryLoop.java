@@ -13,6 +13,7 @@ import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
 import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
@@ -113,7 +114,7 @@ final class RetryLoop {
     /** The SDK reports a truncated error body as a service exception that lacks the members of that body. */
     private static boolean isTransportFailure(AwsServiceException error) {
         String code = getErrorCode(error);
-        return code.isEmpty()
+        return (code.isEmpty() && error.statusCode() != HttpStatusCode.REQUEST_TOO_LONG)
                 || code.equals("RequestTimeoutException")
                 || (error instanceof TransactionCanceledException cancellation
                         && !cancellation.hasCancellationReasons());
@@ -154,6 +155,10 @@ final class RetryLoop {
                     .orElse(RetryPolicy.NO_HINT);
         }
         return RetryPolicy.NO_HINT;
+    }
+
+    boolean hasUsedHalfOfDeadline() {
+        return getElapsedMillis() >= policy.deadlineMillis() / 2;
     }
 
     private long getElapsedMillis() {

@@ -88,9 +88,9 @@ public final class Gateway {
         server.announceShutdown();
     }
 
-    /** Refuses new API requests from now on, and lets those in flight finish. */
+    /** Refuses the API requests whose headers arrive from now on, and lets earlier ones finish. */
     public void startDraining() {
-        admission.startDraining();
+        admission.startDraining(server.getNanos());
     }
 
     /** Returns the number of requests in flight plus that of connections whose client has yet to receive a response. */

@@ -29,7 +29,7 @@ final class GatewayAdmission {
     private final int maxInFlightCount;
     private int inFlightCount;
     private BooleanSupplier isCatchingUp = () -> false;
-    private boolean draining;
+    private long drainStartNanos = Long.MAX_VALUE;
 
     GatewayAdmission(AdmissionPolicy policy, GatewaySettings settings) {
         this.policy = policy;
@@ -39,7 +39,7 @@ final class GatewayAdmission {
     /** Returns the refusal of a request, or null if the caller must pass it to {@link #runRequest}. */
     @Nullable
     Response findRefusal(Exchange exchange) {
-        if (draining) {
+        if (exchange.getStartNanos() >= drainStartNanos) {
             return DRAINING;
         }
         if (isCatchingUp.getAsBoolean()) {
@@ -86,8 +86,8 @@ final class GatewayAdmission {
         isCatchingUp = check;
     }
 
-    void startDraining() {
-        draining = true;
+    void startDraining(long nowNanos) {
+        drainStartNanos = nowNanos;
     }
 
     int getInFlightCount() {

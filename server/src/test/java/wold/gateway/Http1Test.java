@@ -262,9 +262,23 @@ class Http1Test {
     }
 
     @Test
-    void drainsDespiteAnIncompleteRequest() throws IOException {
-        assertThat(exchange(formatRequest("Scan", SCAN) + "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"))
-                .endsWith(SCAN_RESULT);
+    void servesRequestWhoseUploadBeganBeforeDraining() throws IOException {
+        String request = formatRequest("Scan", SCAN);
+        int splitIndex = request.length() - 1;
+        send(request.substring(0, splitIndex));
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() > 0);
+        server.advanceClock(Duration.ofMillis(500));
+        server.runOnLoop(server.gateway::startDraining);
+        assertThat(exchange(request.substring(splitIndex))).endsWith(SCAN_RESULT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"POST / HTTP/1.1\r\nContent-Le", "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"})
+    void countsIncompleteRequestAsUnfinishedWork(String requestPrefix) throws IOException {
+        send(requestPrefix);
+        server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() > 0);
+        assertThat(server.countUnfinishedWork()).isEqualTo(1);
+        socket.close();
         server.waitUntil(() -> server.gateway.countUnfinishedWork() == 0);
     }
 

@@ -17,6 +17,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
 import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
 import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -123,6 +124,21 @@ class Http2Test {
     }
 
     @Test
+    void drainsOnlyAfterServingAnIncompleteRequest() throws Exception {
+        Stream stream = send(createHeaders("Scan", SCAN), SCAN, false, true);
+        assertThat(call("Scan", SCAN)).contains("ScannedCount");
+        // The client's next frame acknowledges all output, so that only the incomplete request remains.
+        connection.writeAndFlush(new DefaultHttp2PingFrame(0, true)).sync();
+        server.advanceClock(Duration.ofMillis(500));
+        server.runOnLoop(server.gateway::startDraining);
+
+        assertThat(server.countUnfinishedWork()).isEqualTo(1);
+        stream.channel().writeAndFlush(new DefaultHttp2DataFrame(true));
+        assertThat(stream.body().get()).contains("ScannedCount");
+        server.waitUntil(() -> server.gateway.countUnfinishedWork() == 0);
+    }
+
+    @Test
     void drainsOnlyAfterFlowControlHasReleasedTheResponse() throws Exception {
         String text = "{" + " ".repeat(20_000) + "}";
         byte[] large = text.getBytes(UTF_8);
@@ -130,7 +146,7 @@ class Http2Test {
         server.waitUntil(() -> server.gateway.getStatistics().successTotal() == 1);
         assertThat(call("Scan", SCAN)).contains("ScannedCount");
         // The client's next frame acknowledges all output, so that only the blocked stream remains.
-        send(createHeaders("Scan", SCAN), SCAN, false, true);
+        connection.writeAndFlush(new DefaultHttp2PingFrame(0, true)).sync();
 
         assertThat(server.countUnfinishedWork()).isEqualTo(1);
         stream.channel().config().setAutoRead(true);

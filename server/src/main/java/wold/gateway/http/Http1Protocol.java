@@ -232,8 +232,8 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     }
 
     @Override
-    public boolean hasPendingResponses() {
-        return !exchanges.isEmpty() && !exchanges.getFirst().equals(receiving);
+    public boolean hasOpenRequests() {
+        return !exchanges.isEmpty() || receiveStartNanos != NEVER;
     }
 
     @Override
@@ -248,7 +248,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
     @Override
     public void closeIfIdle() {
-        if (exchanges.isEmpty() && receiveStartNanos == NEVER) {
+        if (!hasOpenRequests()) {
             connection.getChannel().close();
         }
     }

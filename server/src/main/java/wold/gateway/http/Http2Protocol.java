@@ -130,8 +130,8 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     }
 
     @Override
-    public boolean hasPendingResponses() {
-        return streams.hasBlockedResponses();
+    public boolean hasOpenRequests() {
+        return !streams.isEmpty();
     }
 
     @Override

@@ -172,7 +172,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean isResponding() {
         return protocol != null
                 && channel.isOpen()
-                && (protocol.hasPendingResponses()
+                && (protocol.hasOpenRequests()
+                        || isInputDeferred
                         || flushScheduled
                         || unsentBytes > 0
                         || server.countKernelOutputBytes(channel) > 0);

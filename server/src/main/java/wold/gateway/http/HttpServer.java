@@ -168,7 +168,7 @@ public final class HttpServer {
         return connections.size();
     }
 
-    /** Returns the number of connections whose client has yet to receive a response. */
+    /** Returns the number of connections whose client has yet to receive a response, also to an incomplete request. */
     public int countRespondingConnections() {
         return (int) connections.stream().filter(HttpConnection::isResponding).count();
     }
@@ -226,7 +226,7 @@ public final class HttpServer {
         return sharedBody;
     }
 
-    long getNanos() {
+    public long getNanos() {
         return clock.getNanos();
     }
 

@@ -5,8 +5,8 @@ interface Protocol {
     /** Passes the finished responses to the channel and flushes it. */
     void flush();
 
-    /** Returns whether a response waits for a delay, an earlier response, flow control or a streaming quota. */
-    boolean hasPendingResponses();
+    /** Returns whether a request is being received, or its response has yet to reach the channel. */
+    boolean hasOpenRequests();
 
     /** Refuses each request that started before {@code cutoffNanos} and is still incomplete. */
     void expireRequests(long cutoffNanos);
