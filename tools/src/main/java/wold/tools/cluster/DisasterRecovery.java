@@ -37,12 +37,78 @@ public final class DisasterRecovery {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+    /** The options of {@code cluster recover}. */
+    public record Options(boolean acceptsDataLoss, List<String> keptKeyIds, boolean skipsTokenWait) {}
+
+    /** {@link Thread#sleep(long)}, which tests replace. */
+    public interface Sleeper {
+        void sleepMillis(long millis) throws InterruptedException;
+    }
+
     private final ClusterDirectory directory;
     private final AdminClient client;
 
     public DisasterRecovery(ClusterDirectory directory, AdminClient client) {
         this.directory = directory;
         this.client = client;
+    }
+
+    /**
+     * Runs {@code cluster recover}, and returns its exit code. It resets no data shard while a client may resend a lost
+     * token, whose writes may survive on other shards. Every wait invalidates the plan: meanwhile, nodes can be added
+     * or removed, and the lost disks can return, record tokens and be lost again.
+     */
+    public static int recoverCluster(ClusterDirectory directory, Options options, Sleeper sleeper)
+            throws InterruptedException {
+        Optional<ResetPlan> previousPlan = Optional.empty();
+        while (true) {
+            try (AdminClient client = new AdminClient(directory.readClusterFile())) {
+                var recovery = new DisasterRecovery(directory, client);
+                ResetPlan plan = recovery.createPlan();
+                if (plan.orders().isEmpty() && !recovery.checkPendingRecovery()) {
+                    System.out.println("No shard needs a recovery. Nothing was changed.");
+                    return 0;
+                }
+                System.out.println(
+                        plan.orders().isEmpty()
+                                ? "An interrupted recovery may have reset shards, and remains to be completed."
+                                : recovery.describePlan(plan, options.keptKeyIds()));
+                if (!options.acceptsDataLoss()) {
+                    System.out.println("Nothing was changed. To proceed, add --accept-data-loss.");
+                    return 1;
+                }
+                if (plan.orders().isEmpty()) {
+                    recovery.finishRecovery();
+                    System.out.println("Completed the recovery. Every shard serves.");
+                    return 0;
+                }
+                previousPlan.ifPresent(previous -> requireNoFurtherLoss(previous, plan));
+                if (options.skipsTokenWait() || plan.tokenWaitMillis() == 0 || listDataOrders(plan).isEmpty()) {
+                    System.out.println(recovery.reportPartialTransactions(plan));
+                    recovery.executePlan(plan, options.keptKeyIds());
+                    System.out.println("Recovered " + plan.orders().size() + " shards. Every shard serves.");
+                    return 0;
+                }
+                System.out.printf(
+                        "Waiting %d s until clients no longer resend lost tokens. Nothing has been changed yet.%n",
+                        Math.ceilDiv(plan.tokenWaitMillis(), 1000));
+                sleeper.sleepMillis(plan.tokenWaitMillis());
+                previousPlan = Optional.of(plan);
+            }
+        }
+    }
+
+    /** The operator has not accepted the loss of a disk that was present in {@code previous}. */
+    private static void requireNoFurtherLoss(ResetPlan previous, ResetPlan plan) {
+        if (!collectShards(previous).containsAll(collectShards(plan))
+                || !Set.copyOf(previous.emptyShards()).containsAll(plan.emptyShards())) {
+            throw new CommandException("more replicas were lost during the wait. Nothing was changed. Bring their disks"
+                    + " back, or accept the new plan by running the command again");
+        }
+    }
+
+    private static Set<Integer> collectShards(ResetPlan plan) {
+        return plan.orders().stream().map(ResetOrder::shard).collect(Collectors.toSet());
     }
 
     /** Changes nothing. Omits shards whose wait ends by itself, and throws if a node that the plan needs is missing. */
@@ -52,8 +118,7 @@ public final class DisasterRecovery {
             return first;
         }
         LockSupport.parkNanos(CONFIRMATION_DELAY.toNanos());
-        Set<Integer> shards = first.orders().stream().map(ResetOrder::shard).collect(Collectors.toSet());
-        return fetchPlan().selectShards(shards);
+        return fetchPlan().selectShards(collectShards(first));
     }
 
     /** Throws if the plan would keep a key that does not exist. */
@@ -85,18 +150,6 @@ public final class DisasterRecovery {
                   A surviving token can report lost writes as committed.
                   Changes of tables and new keys that no running node has seen are undone.
                   The missing disks are refused if they return. To lose nothing, bring them back instead.""";
-    }
-
-    /**
-     * Returns once no client may resend a token that the data shards of {@code plan} have forgotten. Its writes may
-     * survive on other shards, and would apply twice.
-     */
-    public void waitForTokenExpiry(ResetPlan plan, Consumer<String> log) throws InterruptedException {
-        if (plan.tokenWaitMillis() > 0 && !listDataOrders(plan).isEmpty()) {
-            log.accept("Waiting %d s until clients no longer resend lost tokens. Nothing has been changed yet."
-                    .formatted(Math.ceilDiv(plan.tokenWaitMillis(), 1000)));
-            Thread.sleep(plan.tokenWaitMillis());
-        }
     }
 
     /** Writes the transactions that {@code plan} may leave partly applied to a file, and returns a message for the operator. */

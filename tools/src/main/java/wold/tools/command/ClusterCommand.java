@@ -8,7 +8,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import wold.node.ResetPlan;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterDirectory;
 import wold.tools.cluster.ClusterFounding;
@@ -124,35 +123,8 @@ public final class ClusterCommand {
                                             + " minutes ago, or no client resends.")
                     boolean skipsTokenWait)
             throws InterruptedException {
-        List<String> keptKeyIds = Objects.requireNonNullElse(keyIds, List.of());
-        try (AdminClient client = new AdminClient(new ClusterDirectory(directory.path).readClusterFile())) {
-            var recovery = new DisasterRecovery(new ClusterDirectory(directory.path), client);
-            ResetPlan plan = recovery.createPlan();
-            if (plan.orders().isEmpty() && !recovery.checkPendingRecovery()) {
-                System.out.println("No shard needs a recovery. Nothing was changed.");
-                return 0;
-            }
-            System.out.println(
-                    plan.orders().isEmpty()
-                            ? "An interrupted recovery may have reset shards, and remains to be completed."
-                            : recovery.describePlan(plan, keptKeyIds));
-            if (!acceptsDataLoss) {
-                System.out.println("Nothing was changed. To proceed, add --accept-data-loss.");
-                return 1;
-            }
-            if (plan.orders().isEmpty()) {
-                recovery.finishRecovery();
-                System.out.println("Completed the recovery. Every shard serves.");
-                return 0;
-            }
-            if (!skipsTokenWait) {
-                recovery.waitForTokenExpiry(plan, System.out::println);
-            }
-            System.out.println(recovery.reportPartialTransactions(plan));
-            recovery.executePlan(plan, keptKeyIds);
-            System.out.println("Recovered " + plan.orders().size() + " shards. Every shard serves.");
-            return 0;
-        }
+        var options = new DisasterRecovery.Options(acceptsDataLoss, Objects.requireNonNullElse(keyIds, List.of()), skipsTokenWait);
+        return DisasterRecovery.recoverCluster(new ClusterDirectory(directory.path), options, Thread::sleep);
     }
 
     @Command(name = "add-node", description = "Start a new node. Replicas then move to it.")

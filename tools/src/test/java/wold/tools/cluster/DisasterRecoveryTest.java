@@ -1,5 +1,8 @@
 package wold.tools.cluster;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import org.junit.jupiter.api.function.Executable;
+import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -227,6 +230,46 @@ class DisasterRecoveryTest {
         assertThat(new ClusterDirectory(directory).readUsedGeneration()).isZero();
     }
 
+    @Test
+    void waitsAgainIfTheDisksCommitDuringTheWaitAndAreLostAgain() throws Exception {
+        swapDisks("original", null, "a0", "b0");
+        waitForOutage("a0 cannot prove that every commit survives");
+
+        int exitCode = runRecoveryWithWaits(
+                () -> {
+                    swapDisks("first-empty", "original", "a0", "b0");
+                    cluster.waitUntilServing();
+                    waitUntil(status -> status.listProblems().isEmpty());
+                    cluster.isolateNodes("c");
+                    waitUntil(ClusterStatus::isServing);
+                    commitTransactions("orders", "order");
+                    swapDisks("original", null, "a0", "b0");
+                    cluster.endIsolation();
+                    waitForOutage("a0 cannot prove that every commit survives");
+                },
+                () -> {
+                    swapDisks("second-empty", "original", "a0", "b0");
+                    cluster.waitUntilServing();
+                });
+
+        assertThat(exitCode).isZero();
+        assertThat(new ClusterDirectory(directory).readUsedGeneration()).isZero();
+        assertThat(countItems("orders")).isEqualTo(2 * COMMIT_COUNT);
+    }
+
+    @Test
+    void changesNothingIfTheLastDiskIsLostDuringTheWait() throws IOException {
+        swapDisks("original", null, "a0", "b0");
+        waitForOutage("a0 cannot prove that every commit survives");
+
+        assertThatThrownBy(() -> runRecoveryWithWaits(() -> {
+                    swapDisks("original", null, "c0");
+                    waitForOutage("c0 cannot prove that every commit survives");
+                }))
+                .hasMessageContaining("more replicas were lost during the wait");
+        assertThat(new ClusterDirectory(directory).readUsedGeneration()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void recoversFromASiteThatMissedARemoval(boolean missesAddition) throws IOException {
@@ -271,6 +314,15 @@ class DisasterRecoveryTest {
                                 Stream.of("cluster", "recover", "--dir=" + directory, "--accept-data-loss"),
                                 Stream.of(options))
                         .toArray(String[]::new));
+    }
+
+    /** Runs the next of {@code actions} instead of each wait for tokens. */
+    private int runRecoveryWithWaits(Executable... actions) throws InterruptedException {
+        Iterator<Executable> remainingActions = List.of(actions).iterator();
+        return DisasterRecovery.recoverCluster(
+                new ClusterDirectory(directory),
+                new DisasterRecovery.Options(true, List.of(), false),
+                _ -> assertDoesNotThrow(remainingActions.next()));
     }
 
     private String createAccessKey(String id) {
