@@ -178,6 +178,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L63](bug-l63-lagging-node-repeats-change.md): A lagging node executed a change of a table or key a second time.
 - [L64](bug-l64-restarts-age-tables.md): Quick restarts of all nodes let a delayed request delete a newer table.
 - [L65](bug-l65-conflict-without-writer.md): A conflict without an overlapping writer.
+- [L66](bug-l66-recover-stale-plan.md): `cluster recover` executed a plan from before its wait.
+- [L67](bug-l67-backup-across-rollback.md): A backup that ran through a rollback of all disks had partial transactions.
 - [L68](bug-l68-leading-clock-evicts-calls.md): One call from a clock that was ahead erased the record of executed calls.
 
 ### Security

@@ -1,6 +1,10 @@
 package wold.node.snapshot;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +47,9 @@ public final class SnapshotApi {
             .build();
 
     private record CreateRequest(
-            @Nullable String clientRequestToken, @Nullable Integer leaseSeconds) {}
+            @Nullable String clientRequestToken,
+            @Nullable Integer leaseSeconds,
+            @Nullable Boolean renewOnly) {}
 
     private record ReadRequest(
             @Nullable Integer epoch,
@@ -90,10 +96,14 @@ public final class SnapshotApi {
     }
 
     private void createSnapshot(CreateRequest request, Consumer<Response> callback) {
-        client.createSnapshot(
-                digestToken(request.clientRequestToken()),
-                1000 * requireRange(request.leaseSeconds(), "LeaseSeconds", 1, MAX_LEASE_SECONDS),
-                result -> callback.accept(createResponse(result)));
+        Digest token = digestToken(request.clientRequestToken());
+        Consumer<SnapshotResult> onResult = result -> callback.accept(createResponse(result));
+        if (Objects.equals(request.renewOnly(), true)) {
+            client.renewLease(token, onResult);
+        } else {
+            client.createSnapshot(
+                    token, 1000 * requireRange(request.leaseSeconds(), "LeaseSeconds", 1, MAX_LEASE_SECONDS), onResult);
+        }
     }
 
     private void describeSnapshot(DescribeRequest request, Consumer<Response> callback) {
@@ -178,7 +188,8 @@ public final class SnapshotApi {
                         200,
                         Json.writeObject(json -> json.writeBooleanProperty("HasCut", described.hasCut())
                                 .writeBooleanProperty("IsReleased", described.isReleased())
-                                .writeNumberProperty("LeaseSeconds", described.leaseMillis() / 1000)));
+                                .writeNumberProperty("LeaseSeconds", described.leaseMillis() / 1000)
+                                .writeStringProperty("CutDigest", digestCuts(described.cutIndexes()))));
             case SnapshotResult.Released _ -> Response.EMPTY_JSON;
             case Failure.UNAVAILABLE ->
                 ApiError.UNAVAILABLE.toResponse(
@@ -213,6 +224,13 @@ public final class SnapshotApi {
         if (page.nextKey() != null) {
             json.writeBinaryProperty("NextToken", page.nextKey());
         }
+    }
+
+    private static String digestCuts(List<Long> cutIndexes) {
+        return cutIndexes.isEmpty()
+                ? ""
+                : UUID.nameUUIDFromBytes(cutIndexes.toString().getBytes(StandardCharsets.UTF_8))
+                        .toString();
     }
 
     private Digest digestToken(@Nullable String token) {

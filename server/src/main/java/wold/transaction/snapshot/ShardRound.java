@@ -1,8 +1,9 @@
 package wold.transaction.snapshot;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import wold.runtime.PeerStatus;
@@ -22,13 +23,13 @@ final class ShardRound {
     private final SnapshotRequest.LeaderRequest request;
     private final Predicate<SnapshotState> isFinal;
     private final Consumer<Optional<List<SnapshotState>>> callback;
-    private final List<SnapshotState> states = new ArrayList<>();
+    private final Map<Integer, SnapshotState> states = new TreeMap<>();
     private int nextShard;
     private int endShard;
     private int runningCount;
     private boolean timedOut;
 
-    /** {@code callback} gets every shard's final state, in any order, or nothing after a timeout. */
+    /** {@code callback} gets every shard's final state, in shard order, or nothing after a timeout. */
     ShardRound(
             LoopServices services,
             SnapshotTransport transport,
@@ -55,7 +56,7 @@ final class ShardRound {
             sendRequest(nextShard++, services.timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
         }
         if (runningCount == 0) {
-            callback.accept(timedOut ? Optional.empty() : Optional.of(states));
+            callback.accept(timedOut ? Optional.empty() : Optional.of(List.copyOf(states.values())));
         }
     }
 
@@ -64,7 +65,7 @@ final class ShardRound {
         transport.sendRequest(nodeId, shard, request, SHARD_TIMEOUT_MILLIS / 4, result -> {
             updateRoute(shard, nodeId, result);
             if (result instanceof SnapshotResult.ShardStatus(SnapshotState state) && isFinal.test(state)) {
-                states.add(state);
+                states.put(shard, state);
             } else if (services.timers.getNowMillis() < deadlineMillis) {
                 services.timers.scheduleTask(RETRY_DELAY_MILLIS, () -> sendRequest(shard, deadlineMillis));
                 return;

@@ -70,15 +70,31 @@ public final class SnapshotClient {
         });
     }
 
+    /** Renews the lease, and neither opens nor cuts a shard. Answers Created or a Failure. */
+    public void renewLease(Digest token, Consumer<SnapshotResult> callback) {
+        callAllShards(
+                new SnapshotRequest.Renew(token),
+                callback,
+                states -> callback.accept(
+                        states.stream().allMatch(state -> hasCut(state, token) && state.phase() != Phase.ABORTED)
+                                ? new SnapshotResult.Created(states.getFirst().epoch())
+                                : Failure.CLOSED));
+    }
+
     /** Answers Described or a Failure. */
     public void describeSnapshot(Digest token, Consumer<SnapshotResult> callback) {
         callAllShards(new SnapshotRequest.Describe(), callback, states -> {
             List<SnapshotState> own =
                     states.stream().filter(state -> state.token().equals(token)).toList();
+            List<Long> cutIndexes = states.stream()
+                    .filter(state -> hasCut(state, token))
+                    .map(SnapshotState::phaseIndex)
+                    .toList();
             callback.accept(new SnapshotResult.Described(
-                    own.stream().anyMatch(state -> state.phase().hasReached(Phase.CUT)),
+                    !cutIndexes.isEmpty(),
                     own.size() == states.size() && own.stream().allMatch(state -> state.phase() == Phase.RELEASED),
-                    own.stream().mapToInt(SnapshotState::leaseMillis).min().orElse(0)));
+                    own.stream().mapToInt(SnapshotState::leaseMillis).min().orElse(0),
+                    cutIndexes.size() == states.size() ? cutIndexes : List.of()));
         });
     }
 
@@ -164,6 +180,10 @@ public final class SnapshotClient {
                 request,
                 isFinal,
                 states -> states.ifPresentOrElse(onStates, () -> onFailure.accept(Failure.UNAVAILABLE)));
+    }
+
+    private static boolean hasCut(SnapshotState state, Digest token) {
+        return state.token().equals(token) && state.phase().hasReached(Phase.CUT);
     }
 
     private static boolean hasReached(SnapshotState state, SnapshotState target) {

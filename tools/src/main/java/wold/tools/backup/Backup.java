@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,10 +90,14 @@ final class Backup {
             List<BackupManifest.Table> exported = tables.stream()
                     .map(table -> new BackupManifest.Table(table, Collections.synchronizedList(new ArrayList<>())))
                     .toList();
+            var unreadShardCount = new AtomicInteger(shards.length);
             Parallel.runTasks(shards.length, options.concurrency, index -> {
                 int shard = shards[(int) index];
                 exported.forEach(table ->
                         exporter.exportShard(table.schema().name(), shard).ifPresent(table.files()::add));
+                if (unreadShardCount.decrementAndGet() == 0) {
+                    lease.requireSameSnapshot();
+                }
                 lease.releaseShard(shard);
                 progress.finishUnit();
             });
@@ -109,7 +114,8 @@ final class Backup {
                                     snapshotTime,
                                     exported),
                             options.tableNames.stream().sorted().distinct().toList(),
-                            precedesSnapshot));
+                            precedesSnapshot,
+                            lease.getCutDigest()));
             return progress.describeRate();
         } catch (RuntimeException exception) {
             abortSnapshot();

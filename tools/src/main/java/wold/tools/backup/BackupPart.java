@@ -13,8 +13,9 @@ import wold.tools.cluster.CommandException;
  *
  * @param tableNames the worker's {@code --table} options, sorted
  * @param precedesSnapshot whether the worker started before the snapshot was created
+ * @param cutDigest distinguishes snapshots with one name and epoch, which a rollback of the disks makes possible
  */
-record BackupPart(BackupManifest manifest, List<String> tableNames, boolean precedesSnapshot) {
+record BackupPart(BackupManifest manifest, List<String> tableNames, boolean precedesSnapshot, String cutDigest) {
     /** Throws unless the parts are of one snapshot, which is not older than all their workers. */
     static BackupManifest mergeParts(List<BackupPart> parts) {
         BackupPart first = parts.getFirst();
@@ -69,7 +70,7 @@ record BackupPart(BackupManifest manifest, List<String> tableNames, boolean prec
     }
 
     private String describeIdentity() {
-        return "name=%s, epoch=%d, tables=%s"
-                .formatted(manifest.name(), manifest.epoch(), tableNames.isEmpty() ? "all" : tableNames);
+        return "name=%s, epoch=%d, tables=%s, cutDigest=%s"
+                .formatted(manifest.name(), manifest.epoch(), tableNames.isEmpty() ? "all" : tableNames, cutDigest);
     }
 }

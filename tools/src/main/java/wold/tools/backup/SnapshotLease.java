@@ -19,6 +19,7 @@ final class SnapshotLease implements AutoCloseable {
     private final int epoch;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
+    private String cutDigest = "";
 
     private SnapshotLease(ClusterClient cluster, String token, int epoch) {
         this.cluster = cluster;
@@ -37,12 +38,13 @@ final class SnapshotLease implements AutoCloseable {
                         cluster,
                         token,
                         response.requireSuccess().parseBody().path("Epoch").asInt());
-                lease.scheduleRenewals(leaseSeconds, request, log);
+                lease.scheduleRenewals(leaseSeconds, log);
+                JsonNode description = describeSnapshot(cluster, token);
+                lease.cutDigest = description.path("CutDigest").asString("");
                 // The worker that created the snapshot may have chosen a shorter lease.
-                int actualSeconds =
-                        describeSnapshot(cluster, token).path("LeaseSeconds").asInt();
+                int actualSeconds = description.path("LeaseSeconds").asInt();
                 if (actualSeconds < leaseSeconds) {
-                    lease.scheduleRenewals(Math.max(1, actualSeconds), request, log);
+                    lease.scheduleRenewals(Math.max(1, actualSeconds), log);
                 }
                 return lease;
             }
@@ -73,20 +75,37 @@ final class SnapshotLease implements AutoCloseable {
         return epoch;
     }
 
+    String getCutDigest() {
+        return cutDigest;
+    }
+
+    /**
+     * Throws unless all reads so far were of this snapshot. A read names only the epoch, which another snapshot can have after
+     * a rollback of the disks. Call it before the last release, which lets the next snapshot replace this one.
+     */
+    void requireSameSnapshot() {
+        if (cutDigest.isEmpty()
+                || !cutDigest.equals(
+                        describeSnapshot(cluster, token).path("CutDigest").asString(""))) {
+            throw new CommandException(
+                    "the cluster lost the snapshot with epoch=" + epoch + " during the backup; start again");
+        }
+    }
+
     void releaseShard(int shard) {
         cluster.callOperation("ReleaseSnapshot", Map.of("ClientRequestToken", token, "Shard", shard));
     }
 
-    private void scheduleRenewals(int leaseSeconds, Map<String, Object> request, PrintWriter log) {
+    private void scheduleRenewals(int leaseSeconds, PrintWriter log) {
         long intervalMillis = 1000L * leaseSeconds / RENEWALS_PER_LEASE;
         var _ = timer.scheduleWithFixedDelay(
-                () -> renewLease(request, log), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+                () -> renewLease(log), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
     /** A failure is only logged: if the lease ends, the next read fails. */
-    private void renewLease(Map<String, Object> request, PrintWriter log) {
+    private void renewLease(PrintWriter log) {
         try {
-            cluster.callOperation("CreateSnapshot", request);
+            cluster.callOperation("CreateSnapshot", Map.of("ClientRequestToken", token, "RenewOnly", true));
         } catch (CommandException exception) {
             if (!timer.isShutdown()) {
                 log.printf("Cannot renew the snapshot's lease: %s%n", exception.getMessage())

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -83,7 +82,9 @@ public final class DisasterRecovery {
                     return 0;
                 }
                 previousPlan.ifPresent(previous -> requireNoFurtherLoss(previous, plan));
-                if (options.skipsTokenWait() || plan.tokenWaitMillis() == 0 || listDataOrders(plan).isEmpty()) {
+                if (options.skipsTokenWait()
+                        || plan.tokenWaitMillis() == 0
+                        || listDataOrders(plan).isEmpty()) {
                     System.out.println(recovery.reportPartialTransactions(plan));
                     recovery.executePlan(plan, options.keptKeyIds());
                     System.out.println("Recovered " + plan.orders().size() + " shards. Every shard serves.");

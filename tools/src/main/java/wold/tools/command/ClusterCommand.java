@@ -123,7 +123,8 @@ public final class ClusterCommand {
                                             + " minutes ago, or no client resends.")
                     boolean skipsTokenWait)
             throws InterruptedException {
-        var options = new DisasterRecovery.Options(acceptsDataLoss, Objects.requireNonNullElse(keyIds, List.of()), skipsTokenWait);
+        var options = new DisasterRecovery.Options(
+                acceptsDataLoss, Objects.requireNonNullElse(keyIds, List.of()), skipsTokenWait);
         return DisasterRecovery.recoverCluster(new ClusterDirectory(directory.path), options, Thread::sleep);
     }
 
