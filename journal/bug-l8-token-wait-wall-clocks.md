@@ -104,3 +104,6 @@ id, the table uses its own, as before. `RestoredTableResendTest.appliesNoRetryTo
 
 **What stays open** is a name that an earlier release has used, or whose 30-bit hash collides. That release's records have the table's own id, and its map does not
 keep the name of a deleted table. `TableDeletionsTest.givesANewTableTheIdOfOneThatAnEarlierReleaseDeleted` is expected to fail.
+
+A model tester of the fix for L61 added `old_restore_confirms_reverted_write`: after the `restore --skip-token-wait` of 0.2.0, a current cluster confirms reverted writes, because it
+sees only a `CreateTable`. A new manifest version was rejected. It would miss existing backups, and 0.2.0 could not restore new ones after a rollback.
