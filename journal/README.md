@@ -285,6 +285,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H78](bug-h78-drain-truncates-responses.md): SIGTERM truncated responses that were still being sent.
 - [H80](bug-h80-drain-drops-uploads.md): SIGTERM dropped requests that were still being uploaded.
 - [H81](bug-h81-decline-upload.md): A large decline stayed `Unresolved` on a slow link or behind a proxy.
+- [H82](bug-h82-slow-http2-reader.md): A healthy node reset the HTTP/2 connection of a slow reader.
+- [H83](bug-h83-signed-authority.md): The JavaScript SDK could make no call over HTTP/2.
 
 ### Tests
 

@@ -206,6 +206,25 @@ class ArrivalStampTest {
         assertServesNewConnection();
     }
 
+    /** A tick of 5 s makes the connection stale, and ticks of 2 s reach its idle timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 2_000})
+    void keepsConnectionWhileClientReadsKernelOutput(int tickMillis) throws IOException {
+        Socket socket = requestLargeResponse();
+        for (int readCount = 0; readCount < 80; readCount++) {
+            socket.getInputStream().skipNBytes(10_000);
+            runTicks(1, tickMillis);
+        }
+        assertThat(acceptedChannels.getLast().isOpen()).isTrue();
+    }
+
+    @Test
+    void closesConnectionWhoseKernelOutputStalls() throws IOException {
+        requestLargeResponse().getInputStream().skipNBytes(1);
+        runTicks(100, 2_000);
+        assertThat(acceptedChannels.getLast().isOpen()).isFalse();
+    }
+
     @Test
     void keepsIdleConnectionAfterShortPause() throws IOException {
         Socket socket = assertServesNewConnection();
@@ -225,6 +244,17 @@ class ArrivalStampTest {
         assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
     }
 
+    /** The response exceeds the client's receive buffer, but fits into the kernel's send buffer. */
+    private Socket requestLargeResponse() throws IOException {
+        var socket = new Socket();
+        sockets.add(socket);
+        socket.setSoTimeout(20_000);
+        socket.setReceiveBufferSize(4096);
+        socket.connect(listener.getChannel().localAddress());
+        sendRequest(socket, "Echo", "{" + " ".repeat(1_000_000) + "}");
+        return socket;
+    }
+
     private void assertRefusedAndClosed(Socket socket) throws IOException {
         assertThat(readResponse(socket)).startsWith("HTTP/1.1 503").contains("was not started", "connection: close");
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -235,6 +265,10 @@ class ArrivalStampTest {
         Socket socket = openSocket();
         sendWrite(socket);
         assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+        // A connection is idle only after the client's kernel has acknowledged the response.
+        while (loop.submit(gateway::countUnfinishedWork).syncUninterruptibly().getNow() > 0) {
+            Thread.onSpinWait();
+        }
         return socket;
     }
 

@@ -317,6 +317,15 @@ class Http1Test {
     }
 
     @Test
+    void verifiesSignedAuthorityThatAProxyHasConvertedToHost() throws IOException {
+        String request =
+                formatRequest("Scan", SCAN).replaceFirst("AWS4-HMAC-SHA256 .*", server.signAuthority("Scan", SCAN));
+        assertThat(exchange(request)).endsWith(SCAN_RESULT);
+        assertThat(exchange(request.replace(TestServer.HOST, "other"))).contains("InvalidSignatureException");
+        assertThat(exchange(request.replace(":authority;", ""))).contains("IncompleteSignatureException");
+    }
+
+    @Test
     void acceptsSignatureForFiveMinutes() throws IOException {
         String request = formatRequest("Scan", SCAN);
         server.advanceClock(Duration.ofMinutes(5));

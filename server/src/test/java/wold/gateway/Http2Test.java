@@ -190,14 +190,7 @@ class Http2Test {
     @ParameterizedTest
     @ValueSource(ints = {10_000, 1 << 30})
     void sendsResponsesWhoseJsonTogetherExceedsTheBuffers(int windowBytes) throws Exception {
-        Http2Connection state = connection.pipeline().get(Http2FrameCodec.class).connection();
-        server.loop
-                .submit(() -> {
-                    state.local().flowController().incrementWindowSize(state.connectionStream(), windowBytes);
-                    return connection.writeAndFlush(
-                            new DefaultHttp2SettingsFrame(new Http2Settings().initialWindowSize(windowBytes)));
-                })
-                .get();
+        enlargeWindows(windowBytes);
         String item = "{'member_id':{'S':'m'},'text':{'S':'" + "\\u0001".repeat(400_000) + "'}}";
         assertThat(call("PutItem", encodeJson("{'TableName':'accounts','Item':" + item + "}")))
                 .isEqualTo("{}");
@@ -213,6 +206,31 @@ class Http2Test {
             String body = stream.body().get();
             assertThat(body.equals(expected)).as("%.200s", body).isTrue();
         }
+    }
+
+    @Test
+    void readsInputWhileStreamedResponsesFillTheSocket() throws Exception {
+        enlargeWindows(1 << 30);
+        String item = "{'member_id':{'S':'m'},'text':{'S':'" + "\\u0001".repeat(400_000) + "'}}";
+        assertThat(call("PutItem", encodeJson("{'TableName':'accounts','Item':" + item + "}")))
+                .isEqualTo("{}");
+        server.runOnLoop(() -> connection.config().setAutoRead(false));
+        byte[] request = encodeJson("{'TableName':'accounts','Key':{'member_id':{'S':'m'}}}");
+        for (int index = 0; index < 200; index++) {
+            long successCount = server.getStatistics().successTotal();
+            byte[] body = index < 8 ? request : SCAN;
+            send(createHeaders(index < 8 ? "GetItem" : "Scan", body), body, true, false);
+            server.waitUntil(() -> server.gateway.getStatistics().successTotal() > successCount);
+            server.runOnLoop(server.gateway::flush);
+        }
+    }
+
+    @Test
+    void verifiesSignedAuthority() throws Exception {
+        Http2Headers headers = createHeaders("Scan", SCAN).set("authorization", server.signAuthority("Scan", SCAN));
+        assertThat(send(headers, SCAN, true, true).body().get()).contains("ScannedCount");
+        assertThat(send(headers.authority("other"), SCAN, true, true).body().get())
+                .contains("InvalidSignatureException");
     }
 
     @Test
@@ -257,6 +275,7 @@ class Http2Test {
         server.advanceClock(Duration.ofSeconds(21));
         assertThat(slow.body().get()).contains("RequestTimeoutException");
         server.waitUntil(() -> server.gateway.getStatistics().bufferedBytes() == 0);
+        server.waitUntil(() -> server.gateway.countUnfinishedWork() == 0);
         server.advanceClock(Duration.ofSeconds(121));
         connection.closeFuture().sync();
     }
@@ -310,6 +329,17 @@ class Http2Test {
             exchangeFrames(ByteBufUtil.getBytes(frames));
         }
         assertThat(call("Scan", SCAN)).contains("ScannedCount");
+    }
+
+    private void enlargeWindows(int windowBytes) throws Exception {
+        Http2Connection state = connection.pipeline().get(Http2FrameCodec.class).connection();
+        server.loop
+                .submit(() -> {
+                    state.local().flowController().incrementWindowSize(state.connectionStream(), windowBytes);
+                    return connection.writeAndFlush(
+                            new DefaultHttp2SettingsFrame(new Http2Settings().initialWindowSize(windowBytes)));
+                })
+                .get();
     }
 
     /** Returns the bytes that remain buffered after the collected frames are sent. */

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import wold.gateway.http.Response;
+import wold.gateway.signature.AuthoritySigner;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 
@@ -92,6 +93,12 @@ final class TestServer implements AutoCloseable {
                 signature.timestamp().toString(),
                 "authorization",
                 signature.authorization().toString()));
+    }
+
+    /** Returns an {@code authorization} that covers {@code :authority} instead of {@code host}. */
+    String signAuthority(String operation, byte[] body) {
+        return AuthoritySigner.createAuthorization(
+                GatewayFixture.ROOT_KEY, GatewayFixture.REGION, HOST, sign(operation, body), body);
     }
 
     void runOnLoop(Runnable task) {

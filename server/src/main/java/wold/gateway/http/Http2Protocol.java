@@ -3,6 +3,7 @@ package wold.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
@@ -29,6 +30,10 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     /** The memory budget and TCP limit what a client sends, so the receive windows are too large to matter. */
     private static final int RECEIVE_WINDOW_BYTES = 1 << 30;
 
+    /** Streamed bodies alone must not stop the reads: an unread WINDOW_UPDATE would make the connection stale. */
+    private static final WriteBufferWaterMark SEND_QUEUE_BYTES = new WriteBufferWaterMark(
+            2 * HttpConnection.MAX_STREAMED_OUTPUT_BYTES, 3 * HttpConnection.MAX_STREAMED_OUTPUT_BYTES);
+
     private final HttpConnection connection;
     private final Http2Output output;
     private final Http2Streams streams;
@@ -52,6 +57,7 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
 
     static Protocol installHandlers(HttpConnection connection, ChannelHandlerContext predecessor) {
         var protocol = new Http2Protocol(connection);
+        connection.getChannel().config().setWriteBufferWaterMark(SEND_QUEUE_BYTES);
         predecessor.pipeline().addAfter(predecessor.name(), null, protocol);
         protocol.output.writeSettings(new Http2Settings()
                 .maxConcurrentStreams(connection.getServer().getSettings().maxStreamsPerConnection())

@@ -26,7 +26,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int INITIAL_OUTPUT_BYTES = 4096;
 
     /** Streamed bodies advance only while the unsent output is below this size. */
-    private static final int MAX_STREAMED_OUTPUT_BYTES = 192 << 10;
+    static final int MAX_STREAMED_OUTPUT_BYTES = 192 << 10;
 
     private final HttpServer server;
     private final Channel channel;
@@ -155,7 +155,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         int unreadBytes = stamp.measureUnreadBytes(channel, nowNanos);
-        if (shutDownIfStale() && unreadBytes == 0 && unsentBytes == 0 && !flushScheduled) {
+        if (shutDownIfStale() && unreadBytes == 0) {
             closeIfIdle();
         }
     }
@@ -163,7 +163,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void closeIfIdle() {
         if (protocol == null) {
             close();
-        } else if (!isInputDeferred) {
+        } else if (isResponding()) {
+            // From now on, the transfer timeout covers the kernel's output too.
+            measureOutputProgress();
+        } else {
             protocol.closeIfIdle();
         }
     }
@@ -276,7 +279,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void enforceTimeouts(long transferCutoffNanos, long idleCutoffNanos) {
-        if (unsentBytes > 0 || outputEnded) {
+        if (unsentBytes > 0 || kernelOutputBytes > 0 || outputEnded) {
             measureOutputProgress();
             if (progressNanos < transferCutoffNanos) {
                 close();

@@ -22,8 +22,7 @@ public final class SignatureVerifier {
     private static final long MAX_SKEW_SECONDS = 300;
 
     private static final int MAX_CACHE_ENTRIES = 1024;
-    private static final List<AsciiString> REQUIRED_HEADERS =
-            List.of(HeaderName.HOST.text(), SignatureHeaders.DATE, SignatureHeaders.TARGET);
+    private static final List<AsciiString> REQUIRED_HEADERS = List.of(SignatureHeaders.DATE, SignatureHeaders.TARGET);
     private static final Pattern AUTHORIZATION = Pattern.compile(CanonicalRequest.ALGORITHM
             + " +Credential=([^/, ]+)/([^, ]+) *, *SignedHeaders=([^, ]+) *, *Signature=[^, ]{64}");
 
@@ -90,8 +89,11 @@ public final class SignatureVerifier {
         List<AsciiString> headerNames = Arrays.stream(parts.group(3).split(";"))
                 .map(AsciiString::cached)
                 .toList();
-        if (!headerNames.containsAll(REQUIRED_HEADERS)) {
-            return new Verification.Incomplete("SignedHeaders must include " + REQUIRED_HEADERS);
+        if (!headerNames.containsAll(REQUIRED_HEADERS)
+                || !(headerNames.contains(HeaderName.HOST.text())
+                        || headerNames.contains(HeaderName.AUTHORITY.text()))) {
+            return new Verification.Incomplete(
+                    "SignedHeaders must include host or :authority, and " + REQUIRED_HEADERS);
         }
         // Each name is hashed with its value, so repeats would multiply the work that an unsigned request can cause.
         if (headerNames.stream().map(AsciiString::toLowerCase).distinct().count() != headerNames.size()) {
