@@ -68,3 +68,15 @@ The new table's activation, 2,827 ms, preceded the stamp of the waiting `DeleteT
 the table's id gives 503 to current requests at a gateway whose map is old.
 
 **Test.** `keepsNewerTableAfterAPauseThatFollowsASuspensionOfAllOtherNodes` is expected to fail. It passes without the suspension.
+
+## One lagging node during a site outage
+
+**Found by** a model tester of the fix for L63 (`one_lagging_node_deletes_newer_table`).
+
+**Cause.** A node that started while a site was down had no time from the other sites. It then lowered the creation's date by its own clock, which lagged by 60 s, and executed an older `DeleteTable`.
+
+**Fix.** Without the clocks of both other sites, a node does not lower that date.
+
+**Test.** `keepsNewerTableAtALaggingNodeThatStartedDuringASiteOutage` failed before.
+
+**Cost.** At such a node, a creator's clock that is ahead delays changes of its table for that long, and no longer for at most 25 s.

@@ -185,6 +185,18 @@ class DelayedTableRequestTest {
     }
 
     @Test
+    void keepsNewerTableAtALaggingNodeThatStartedDuringASiteOutage() {
+        scenario.scheduler.runFor(3 * SECOND);
+        scenario.cluster.listSite(Scenario.SITE_B).forEach(Scenario::killMachine);
+        for (SimulatedMachine machine : scenario.cluster.listSite(Scenario.SITE_A)) {
+            machine.wallOffsetMillis = -120_000;
+            machine.killProcess(SECOND);
+        }
+        scenario.scheduler.runFor(10 * SECOND);
+        assertNewerTableRemains(40, 0);
+    }
+
+    @Test
     void keepsNewerTableAfterAPauseThatFollowsALossOfPings() {
         assertNewerTableRemainsAfterSuspension(0);
     }

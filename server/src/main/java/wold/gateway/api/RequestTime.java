@@ -11,6 +11,9 @@ import wold.runtime.ClusterClock;
  * @param wallMillis by this node's clock, or by the other sites' if both are ahead
  */
 record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
+    /** The {@code wallMillis} of a node that lacks the clock of another site, and so cannot bound its own lag. */
+    static final long UNBOUNDED_MILLIS = Long.MAX_VALUE;
+
     /** The resolution of a date, plus the time in which an undelayed request arrives. */
     private static final long EQUAL_DATE_WINDOW_MILLIS = 1_500;
 
