@@ -181,6 +181,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L66](bug-l66-recover-stale-plan.md): `cluster recover` executed a plan from before its wait.
 - [L67](bug-l67-backup-across-rollback.md): A backup that ran through a rollback of all disks had partial transactions.
 - [L68](bug-l68-leading-clock-evicts-calls.md): One call from a clock that was ahead erased the record of executed calls.
+- [L69](bug-l69-lagging-site-expires-key.md): A key applied twice while one site's wall clock lagged and another site was down.
 
 ### Security
 

@@ -99,7 +99,8 @@ public final class WoldClient implements AutoCloseable {
      * such as an invalid request, are thrown as the SDK's exceptions.
      *
      * @param keyExpiry when the idempotency item may be deleted, after which the key could apply again. It is
-     *     raised to at least 20 minutes after the deadline of this call, by the nodes' wall clocks.
+     *     raised to at least 20 minutes after the deadline of this call, by the nodes' wall clocks. Whatever those show,
+     *     the item stays for at least 20 minutes after its write.
      */
     public Outcome writeTransaction(String idempotencyKey, List<TransactWriteItem> items, @Nullable Instant keyExpiry) {
         if (idempotencyKey.isEmpty() || items.isEmpty() || items.size() > MAX_CALLER_ITEMS) {

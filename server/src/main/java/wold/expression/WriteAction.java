@@ -52,6 +52,10 @@ public final class WriteAction {
         return new WriteAction(Kind.CONDITION_CHECK, keyAttributes);
     }
 
+    public boolean isDelete() {
+        return kind == Kind.DELETE;
+    }
+
     public byte[] getAttributes() {
         return attributes;
     }

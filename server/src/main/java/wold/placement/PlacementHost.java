@@ -1,6 +1,7 @@
 package wold.placement;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -59,7 +60,8 @@ public final class PlacementHost implements MessageHandler, Membership {
             PeerStatus peers,
             ShardRouter router,
             Database database,
-            IntFunction<@Nullable ReplicaStatus> getLeaderStatus) {}
+            IntFunction<@Nullable ReplicaStatus> getLeaderStatus,
+            BooleanSupplier isClusterTimeSynchronized) {}
 
     private final ControlContext context;
     private final Collaborators collaborators;
@@ -99,7 +101,8 @@ public final class PlacementHost implements MessageHandler, Membership {
                 database,
                 compiler,
                 shard -> collaborators.getLeaderStatus().apply(shard) != null,
-                health::isLightlyLoaded);
+                health::isLightlyLoaded,
+                collaborators.isClusterTimeSynchronized());
         collector = new HeartbeatCollector(context);
         HeartbeatReporter reporter = new HeartbeatReporter(
                 context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());

@@ -190,7 +190,8 @@ final class ControlPlaneCluster implements Clock {
             var cache = new MapCache(foundingMap, seeds, files, this);
             var router = new ShardRouter(
                     self, cache.getMap().topology(), clock, this::isSuspected, this::getRoundTripNanos, this);
-            var collaborators = new PlacementHost.Collaborators(this, this, router, database, this::getLeaderStatus);
+            var collaborators = new PlacementHost.Collaborators(
+                    this, this, router, database, this::getLeaderStatus, () -> database.isClusterTimeSynchronized);
             host = new PlacementHost(self, seeds, loop, cache, collaborators, settings);
             host.setResourceMeter(this);
         }

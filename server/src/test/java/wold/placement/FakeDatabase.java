@@ -40,6 +40,7 @@ final class FakeDatabase implements Database {
     Consumer<List<Row>> onPageRead = _ -> {};
     int scannedRowCount;
     long clusterMillis;
+    boolean isClusterTimeSynchronized = true;
 
     private final Executor delay;
     private final Map<Digest, Result> resultByRequestId = new HashMap<>();

@@ -1,5 +1,7 @@
 package wold.placement;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.placement.catalog.Catalog;
+import wold.runtime.ClusterClock;
 
 class ItemExpiryTest {
     private static final long YEAR_SECONDS = 365 * 86_400;
@@ -24,13 +27,13 @@ class ItemExpiryTest {
 
     @BeforeEach
     void createEventTable() {
-        createTable("events");
+        createTable("events", "expires");
     }
 
-    private void createTable(String name) {
+    private void createTable(String name, String expiryAttribute) {
         Catalog catalog = cluster.getHost(1).getCatalog();
         cluster.awaitStatus(
-                callback -> catalog.createTable(CatalogTest.createDefinition(name, false, "expires"), callback));
+                callback -> catalog.createTable(CatalogTest.createDefinition(name, false, expiryAttribute), callback));
         schema = new KeySchema(catalog.getTable(name));
     }
 
@@ -91,7 +94,7 @@ class ItemExpiryTest {
             putItem("future" + index, START_SECONDS + 3_600);
         }
         cluster.runUntil(11_000, () -> cluster.database.scannedRowCount > 0);
-        createTable("sessions");
+        createTable("sessions", "expires");
         putItem("expired", START_SECONDS);
 
         cluster.runFor(12_000);
@@ -145,9 +148,85 @@ class ItemExpiryTest {
         assertThat(firstIds).hasSizeGreaterThan(earlierCount);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"payload_digest", "declined_digest"})
+    void keepsAnExpiredIdempotencyItemForTwentyMinutesOfClusterTime(String digestAttribute) {
+        createTable("payments", "expires_at");
+        putIdempotencyItem(digestAttribute, START_SECONDS - 1_800);
+        storeItem(Items.encode(Map.of("id", "ordinary", "expires_at", START_SECONDS)));
+        assertIdempotencyItemIsRetained();
+        assertThat(cluster.getHost(1).getExpiredItemCount()).isEqualTo(2);
+    }
+
+    @Test
+    void keepsAnIdempotencyItemWhenEveryWallClockJumpsAhead() {
+        createTable("payments", "expires_at");
+        putIdempotencyItem("payload_digest", START_SECONDS + 1_800);
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            cluster.wallOffsetMillisByNodeId.put(nodeId, DAYS.toMillis(1));
+        }
+        assertIdempotencyItemIsRetained();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {ClusterClock.RESTART_SKIP_MILLIS, -3_600_000})
+    void keepsAStampedItemAcrossARestartOrRecovery(long clusterTimeStepMillis) {
+        createTable("payments", "expires_at");
+        putIdempotencyItem("payload_digest", START_SECONDS);
+        runPassAfter(DAYS.toMillis(1));
+        cluster.database.clusterMillis += clusterTimeStepMillis;
+        assertIdempotencyItemIsRetained();
+    }
+
+    @Test
+    void ignoresAnUnsynchronizedClusterTime() {
+        createTable("payments", "expires_at");
+        putIdempotencyItem("payload_digest", START_SECONDS);
+        cluster.database.isClusterTimeSynchronized = false;
+        runPassAfter(0);
+        cluster.database.isClusterTimeSynchronized = true;
+        cluster.database.clusterMillis += DAYS.toMillis(1);
+        assertIdempotencyItemIsRetained();
+    }
+
+    @Test
+    void replacesTheStampOfARestoredItem() {
+        createTable("payments", "expires_at");
+        byte[] key = putIdempotencyItem("payload_digest", START_SECONDS);
+        runPassAfter(0);
+        createTable("restored", "expires_at");
+        storeItem(cluster.database.items.remove(key));
+        cluster.database.clusterMillis += DAYS.toMillis(1);
+        assertIdempotencyItemIsRetained();
+    }
+
+    private void assertIdempotencyItemIsRetained() {
+        runPassAfter(0);
+        runPassAfter(MINUTES.toMillis(20));
+        assertThat(listIds()).containsExactly("order");
+        runPassAfter(MINUTES.toMillis(1));
+        assertThat(listIds()).isEmpty();
+    }
+
+    private void runPassAfter(long elapsedClusterMillis) {
+        cluster.database.clusterMillis += elapsedClusterMillis;
+        cluster.runFor(15_000);
+    }
+
+    private byte[] putIdempotencyItem(String digestAttribute, long expirySeconds) {
+        return storeItem(Items.encode(Map.of(
+                "id", "order", "idempotency_key", "order", digestAttribute, "digest", "expires_at", expirySeconds)));
+    }
+
     private void putItem(String id, Object expires) {
-        byte[] item = Items.encode(Map.of("id", id, "expires", expires));
-        cluster.database.items.put(schema.encodeKeyOfItem(item), item);
+        storeItem(Items.encode(Map.of("id", id, "expires", expires)));
+    }
+
+    /** Returns the encoded key of {@code item}. */
+    private byte[] storeItem(byte[] item) {
+        byte[] key = schema.encodeKeyOfItem(item);
+        cluster.database.items.put(key, item);
+        return key;
     }
 
     private List<String> listIds() {

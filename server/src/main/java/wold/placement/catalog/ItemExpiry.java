@@ -10,9 +10,11 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
 import wold.item.Items;
@@ -55,12 +57,15 @@ public final class ItemExpiry {
 
     private record ScanId(int tableId, int shard) {}
 
+    private record ExpiryWrite(Operation operation, boolean isDelete) {}
+
     private final ControlContext context;
     private final SiteClocks siteClocks;
     private final Database database;
     private final ExpressionCompiler compiler;
     private final IntPredicate isLeader;
     private final BooleanSupplier isLightlyLoaded;
+    private final BooleanSupplier isClusterTimeSynchronized;
     private final ArrayDeque<Scan> scans = new ArrayDeque<>();
 
     /** A pass over a large table takes hours, and must not delay the next pass over another table or shard. */
@@ -79,13 +84,15 @@ public final class ItemExpiry {
             Database database,
             ExpressionCompiler compiler,
             IntPredicate isLeader,
-            BooleanSupplier isLightlyLoaded) {
+            BooleanSupplier isLightlyLoaded,
+            BooleanSupplier isClusterTimeSynchronized) {
         this.context = context;
         this.siteClocks = siteClocks;
         this.database = database;
         this.compiler = compiler;
         this.isLeader = isLeader;
         this.isLightlyLoaded = isLightlyLoaded;
+        this.isClusterTimeSynchronized = isClusterTimeSynchronized;
     }
 
     public long getDeletedCount() {
@@ -148,29 +155,29 @@ public final class ItemExpiry {
             endScan(scan);
             return;
         }
-        List<Operation> deletes = createDeletes(scan, page.rows());
+        List<ExpiryWrite> writes = createWrites(scan, page.rows());
         // Only unexpired rows are throttled, so a backlog of expired items is deleted as fast as the window allows.
-        int chargedRowCount = PAGE_OVERHEAD_ROWS + page.rows().size() - deletes.size();
+        int chargedRowCount = PAGE_OVERHEAD_ROWS + page.rows().size() - writes.size();
         fastRowCount = Math.clamp(
-                fastRowCount + (long) deletes.size() * FAST_ROWS_PER_EXPIRED_ITEM - chargedRowCount, 0, MAX_FAST_ROWS);
+                fastRowCount + (long) writes.size() * FAST_ROWS_PER_EXPIRED_ITEM - chargedRowCount, 0, MAX_FAST_ROWS);
         int rateFactor = fastRowCount > 0 && isLightlyLoaded.getAsBoolean() ? FAST_RATE_FACTOR : 1;
         // Each page takes a round trip, so a fast scan needs larger ones. They must not raise the number of concurrent
         // deletes.
         nextPageRowCount = PAGE_ROWS
                 * (rateFactor > 1
-                                && FAST_PAGE_FACTOR * deletes.size()
+                                && FAST_PAGE_FACTOR * writes.size()
                                         < page.rows().size()
                         ? FAST_PAGE_FACTOR
                         : 1);
         nextPageNanos = Math.max(nextPageNanos, context.getNanos())
                 + SECONDS.toNanos(chargedRowCount) / context.settings().expiryRowsPerSecond() / rateFactor;
-        if (deletes.isEmpty()) {
+        if (writes.isEmpty()) {
             finishPage(scan, page);
         }
-        int[] remainingCount = {deletes.size()};
-        for (Operation delete : deletes) {
-            database.bindMapVersion(() -> mapVersion).writeItem(null, delete, deleteResult -> {
-                deletedCount += deleteResult instanceof Result.Written ? 1 : 0;
+        int[] remainingCount = {writes.size()};
+        for (ExpiryWrite write : writes) {
+            database.bindMapVersion(() -> mapVersion).writeItem(null, write.operation(), writeResult -> {
+                deletedCount += write.isDelete() && writeResult instanceof Result.Written ? 1 : 0;
                 if (--remainingCount[0] == 0) {
                     finishPage(scan, page);
                 }
@@ -178,24 +185,61 @@ public final class ItemExpiry {
         }
     }
 
-    private List<Operation> createDeletes(Scan scan, List<Row> rows) {
+    private List<ExpiryWrite> createWrites(Scan scan, List<Row> rows) {
         long[] wallSecondsBySite = siteClocks.listWallSeconds();
         KeySchema schema = new KeySchema(scan.table());
-        List<Operation> deletes = new ArrayList<>();
+        List<ExpiryWrite> writes = new ArrayList<>();
         for (Row row : rows) {
-            Value time = Value.wrap(row.value()).findMember(scan.attribute());
+            Value item = Value.wrap(row.value());
+            Value time = item.findMember(scan.attribute());
             if (time == null || time.getType() != ValueType.N) {
                 continue;
             }
             if (isExpired(time.getDecimal(), wallSecondsBySite)) {
-                WriteAction action = WriteAction.createDelete(schema.extractKeyAttributes(row.value()))
-                        .setCondition("#expiry = :scanned")
-                        .setNames(Items.encode(Map.of("#expiry", scan.attribute())))
-                        .setValues(Items.encode(Map.of(":scanned", time)));
-                deletes.add(new Operation(row.key(), compiler.compileWrite(schema, action)));
+                WriteAction action = createAction(scan, item, schema.extractKeyAttributes(row.value()), time);
+                if (action != null) {
+                    writes.add(new ExpiryWrite(
+                            new Operation(row.key(), compiler.compileWrite(schema, action)), action.isDelete()));
+                }
             }
         }
-        return deletes;
+        return writes;
+    }
+
+    /** Returns the delete of an expired item, the update that stamps it, or null if it must stay unchanged. */
+    private @Nullable WriteAction createAction(Scan scan, Value item, byte[] keyAttributes, Value expiryTime) {
+        if (!IdempotencyRetention.isIdempotencyItem(item, scan.attribute())) {
+            return WriteAction.createDelete(keyAttributes)
+                    .setCondition("#expiry = :scanned")
+                    .setNames(Items.encode(Map.of("#expiry", scan.attribute())))
+                    .setValues(Items.encode(Map.of(":scanned", expiryTime)));
+        }
+        if (!isClusterTimeSynchronized.getAsBoolean()) {
+            return null;
+        }
+        long clusterMillis = database.getClusterMillis();
+        Value stamp = item.findMember(IdempotencyRetention.STAMP_ATTRIBUTE);
+        OptionalLong ageMillis = IdempotencyRetention.computeStampAgeMillis(stamp, scan.table(), clusterMillis);
+        byte[] names =
+                Items.encode(Map.of("#expiry", scan.attribute(), "#stamp", IdempotencyRetention.STAMP_ATTRIBUTE));
+        if (stamp == null || ageMillis.isEmpty()) {
+            return WriteAction.createUpdate(keyAttributes)
+                    .setUpdate("SET #stamp = :stamp")
+                    .setCondition("#expiry = :scanned")
+                    .setNames(names)
+                    .setValues(Items.encode(Map.of(
+                            ":scanned",
+                            expiryTime,
+                            ":stamp",
+                            IdempotencyRetention.createStamp(scan.table(), clusterMillis))));
+        }
+        if (ageMillis.getAsLong() < IdempotencyRetention.MIN_STAMP_AGE_MILLIS) {
+            return null;
+        }
+        return WriteAction.createDelete(keyAttributes)
+                .setCondition("#expiry = :scanned AND #stamp = :stamp")
+                .setNames(names)
+                .setValues(Items.encode(Map.of(":scanned", expiryTime, ":stamp", stamp)));
     }
 
     /** Two sites must agree, so that one wrong wall clock deletes nothing. */
