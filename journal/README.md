@@ -288,6 +288,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H81](bug-h81-decline-upload.md): A large decline stayed `Unresolved` on a slow link or behind a proxy.
 - [H82](bug-h82-slow-http2-reader.md): A healthy node reset the HTTP/2 connection of a slow reader.
 - [H83](bug-h83-signed-authority.md): The JavaScript SDK could make no call over HTTP/2.
+- [H87](bug-h87-leader-change-fails-readiness.md): A leader change failed `/ready` on all nodes.
 
 ### Tests
 

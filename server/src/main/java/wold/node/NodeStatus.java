@@ -58,8 +58,16 @@ public record NodeStatus(
         return entry != null && entry.member().equals(self) ? entry.state() : null;
     }
 
-    /** Returns whether the node is a member, reaches another site and its leaders, has cluster time, a working disk and no settled replica that waits or is missing. */
+    /** Returns whether the node can serve clients, and no settled replica is changing its leader. */
     public boolean isReady() {
+        return canServeClients() && getWaitingReplicas().stream().noneMatch(replica -> isSettled(replica.shard()));
+    }
+
+    /**
+     * Returns whether the node is a member, reaches another site and its leaders, has cluster time, a working disk and no
+     * settled replica that waits or is missing. A leader change does not count, because it affects all nodes at once.
+     */
+    public boolean canServeClients() {
         NodeEntry.State state = getState();
         return state != null
                 && state != NodeEntry.State.REMOVED
@@ -67,7 +75,8 @@ public record NodeStatus(
                 && !lacksLeaders()
                 && !isDiskBlocked()
                 && listMissingShards().isEmpty()
-                && getWaitingReplicas().stream().noneMatch(replica -> isSettled(replica.shard()));
+                && getWaitingReplicas().stream()
+                        .noneMatch(replica -> !replica.isChangingLeader() && isSettled(replica.shard()));
     }
 
     /** Returns whether a node without replicas finds no leader for many shards. */

@@ -55,6 +55,8 @@ public final class RaftGroup implements Replica {
     private long term;
     /** The leader of {@code term}, unless it is unknown or presumed lost. */
     private int leaderId = NO_NODE;
+    /** When the replica last lost a leader. */
+    long leaderLossNanos = Long.MIN_VALUE;
 
     private ReplicaState state = ReplicaState.LOADING;
     /** The newest configuration in the log. */
@@ -262,6 +264,9 @@ public final class RaftGroup implements Replica {
     }
 
     private void setLeaderId(int newLeaderId) {
+        if (leaderId != NO_NODE && newLeaderId == NO_NODE) {
+            leaderLossNanos = loop.nowNanos;
+        }
         leaderId = newLeaderId;
         loop.leaderListener.onLeaderChanged(shard, newLeaderId);
         isOneOfThreeWithLeader = configuration.voters().size() == 3

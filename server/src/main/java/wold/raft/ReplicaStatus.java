@@ -13,6 +13,7 @@ import wold.raft.log.Configuration;
  * @param caughtUpIds on a leader, the other voters that follow its live log; elsewhere empty
  * @param successorIds those of {@code caughtUpIds} that are neither too busy to lead nor still warming up
  * @param awaitedNodeId a node that {@code waitReason} refers to, or {@code PeerStatus.NO_NODE}
+ * @param isChangingLeader whether it waits only for the successor of a leader that it had seconds ago
  */
 public record ReplicaStatus(
         int shard,
@@ -31,7 +32,8 @@ public record ReplicaStatus(
         List<Integer> caughtUpIds,
         List<Integer> successorIds,
         WaitReason waitReason,
-        int awaitedNodeId) {
+        int awaitedNodeId,
+        boolean isChangingLeader) {
 
     /** A learner is a follower that the configuration does not list as a voter. */
     public enum Role {

@@ -3,6 +3,7 @@ package wold.raft;
 import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wold.raft.ReplicaStatus.Role;
 import wold.raft.ReplicaStatus.WaitReason;
@@ -11,6 +12,9 @@ import wold.raft.replication.Leader;
 
 /** Derives a {@link ReplicaStatus} from a group and its roles. */
 final class ReplicaStatuses {
+    /** Exceeds the time of a failover. */
+    private static final long MAX_LEADER_CHANGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private ReplicaStatuses() {}
 
     static ReplicaStatus createStatus(RaftGroup group) {
@@ -36,7 +40,11 @@ final class ReplicaStatuses {
                 leader == null ? List.of() : leader.listMemberIds(member -> member.isVoter() && member.isCaughtUp()),
                 leader == null ? List.of() : leader.listMemberIds(member -> member.canLead() && !member.isWarmingUp()),
                 waitReason,
-                awaitedNodeId);
+                awaitedNodeId,
+                (waitReason == WaitReason.ELECTION || waitReason == WaitReason.FIRST_COMMIT)
+                        && recovery == null
+                        && !group.follower.isCatchingUp()
+                        && group.leaderLossNanos > group.loop.nowNanos - MAX_LEADER_CHANGE_NANOS);
     }
 
     private static WaitReason getWaitReason(RaftGroup group, @Nullable Leader leader, @Nullable Recovery recovery) {

@@ -252,7 +252,8 @@ final class ControlPlaneCluster implements Clock {
                     successorIds,
                     successorIds,
                     reason,
-                    0);
+                    0,
+                    false);
         }
 
         @Override

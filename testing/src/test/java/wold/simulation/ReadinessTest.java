@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.node.NodeStatus;
+import wold.raft.ReplicaStatus;
 import wold.storage.StorageStatistics;
 
 class ReadinessTest {
@@ -27,11 +28,45 @@ class ReadinessTest {
         Scenario.killMachine(voters.getLast());
         scheduler.runFor(15 * SECOND);
         assertThat(collectStatus(gateway).loops()).allMatch(NodeStatus.Loop::canReachMajority);
-        assertThat(collectStatus(gateway).isReady()).isFalse();
+        assertThat(collectStatus(gateway).canServeClients()).isFalse();
 
         voters.forEach(SimulatedMachine::startProcess);
         scheduler.runFor(15 * SECOND);
         assertThat(collectStatus(gateway).isReady()).isTrue();
+    }
+
+    @Test
+    void nodeServesClientsWhileLeadersFailOverAndReturn() {
+        startCluster(false);
+        List<SimulatedMachine> firstSite = simulation.cluster.listSite(Scenario.SITE_A);
+        List<SimulatedMachine> otherMachines = simulation.cluster.listMachines(
+                machine -> machine.site != Scenario.SITE_A && !machine.member.gatewayOnly());
+
+        firstSite.forEach(machine -> machine.killProcess(10 * SECOND));
+        int waitingCount = 0;
+        for (int index = 0; index < 600; index++) {
+            scheduler.runFor(SECOND / 20);
+            for (SimulatedMachine machine : otherMachines) {
+                NodeStatus status = collectStatus(machine);
+                assertThat(status.canServeClients()).isTrue();
+                waitingCount += status.isReady() ? 0 : 1;
+            }
+        }
+        assertThat(waitingCount).isPositive();
+    }
+
+    @Test
+    void nodeServesNoClientsIfAnElectionDoesNotEnd() {
+        SimulatedMachine machine = startCluster(false);
+
+        simulation
+                .cluster
+                .listMachines(other -> other.site != machine.site && !other.member.gatewayOnly())
+                .forEach(Scenario::killMachine);
+        scheduler.runFor(6 * SECOND);
+
+        assertThat(collectStatus(machine).getWaitingReplicas()).isNotEmpty().noneMatch(ReplicaStatus::isChangingLeader);
+        assertThat(collectStatus(machine).canServeClients()).isFalse();
     }
 
     @Test
@@ -41,7 +76,7 @@ class ReadinessTest {
 
         assertThat(new NodeStatus(
                                 status.self(), status.map(), status.replicas(), status.peers(), status.loops(), storage)
-                        .isReady())
+                        .canServeClients())
                 .isFalse();
     }
 

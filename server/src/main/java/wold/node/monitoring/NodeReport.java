@@ -66,7 +66,7 @@ public record NodeReport(
         return new NodeReport(
                 status.self().id(),
                 ManagementFactory.getRuntimeMXBean().getStartTime(),
-                snapshot.findUnreadyReason(),
+                snapshot.findUnhealthyReason(),
                 snapshot.warmingUp(),
                 status.map().version(),
                 status.replicas().size(),

@@ -74,10 +74,21 @@ public record ProcessSnapshot(
                 && !status.loops().stream().allMatch(NodeStatus.Loop::hasClusterTime)) {
             return "synchronizing with cluster time";
         }
-        if (!status.isReady()) {
-            return status.getWaitingReplicas().size() + " replicas are waiting";
+        if (!status.canServeClients()) {
+            return describeWaitingReplicas();
         }
         return starting ? "catching up after its start" : null;
+    }
+
+    /** Like {@link #findUnreadyReason}, but an operator also sees a leader change. */
+    @Nullable
+    String findUnhealthyReason() {
+        String reason = findUnreadyReason();
+        return reason == null && !status.isReady() ? describeWaitingReplicas() : reason;
+    }
+
+    private String describeWaitingReplicas() {
+        return status.getWaitingReplicas().size() + " replicas are waiting";
     }
 
     LoopStorage.Pressure getPressure() {

@@ -44,6 +44,7 @@ class QuarantineCleanerTest {
                 List.of(),
                 List.of(),
                 waitReason,
-                PeerStatus.NO_NODE);
+                PeerStatus.NO_NODE,
+                false);
     }
 }
