@@ -182,6 +182,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L67](bug-l67-backup-across-rollback.md): A backup that ran through a rollback of all disks had partial transactions.
 - [L68](bug-l68-leading-clock-evicts-calls.md): One call from a clock that was ahead erased the record of executed calls.
 - [L69](bug-l69-lagging-site-expires-key.md): A key applied twice while one site's wall clock lagged and another site was down.
+- [L71](bug-l71-interrupted-founding.md): An interrupted `cluster found` could found the cluster again.
 
 ### Security
 
@@ -289,6 +290,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H82](bug-h82-slow-http2-reader.md): A healthy node reset the HTTP/2 connection of a slow reader.
 - [H83](bug-h83-signed-authority.md): The JavaScript SDK could make no call over HTTP/2.
 - [H87](bug-h87-leader-change-fails-readiness.md): A leader change failed `/ready` on all nodes.
+- [H84](bug-h84-recover-stale-cluster-file.md): `cluster recover` ignored nodes that were added or removed during its wait.
+- [H88](bug-h88-start-node-wrong-clock.md): `cluster start-node` waited five minutes for a node with a wrong clock.
 
 ### Tests
 

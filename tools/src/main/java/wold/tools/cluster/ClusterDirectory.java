@@ -25,6 +25,8 @@ public final class ClusterDirectory {
     static final String CONFIG_FILE = "cluster.toml";
     static final String FOUNDERS_FILE = "founders.txt";
     private static final String FOUNDING_PENDING_FILE = "founding-pending";
+    private static final String DATA_FOUNDED_TEXT =
+            "The data shards are founded. `wold cluster found` deletes this file.\n";
     private static final String RECOVERY_PENDING_FILE = "recovery-pending";
     private static final String GENERATION_FILE = "recovery-generation";
     private static final String REGION = "us-east-1";
@@ -106,6 +108,16 @@ public final class ClusterDirectory {
 
     public boolean isFoundingPending() {
         return Files.exists(path.resolve(FOUNDING_PENDING_FILE));
+    }
+
+    /** Requires {@link #isFoundingPending}. */
+    boolean hasFoundedDataShards() {
+        return PrivateFiles.readText(path.resolve(FOUNDING_PENDING_FILE)).equals(DATA_FOUNDED_TEXT);
+    }
+
+    void recordDataShardFounding() {
+        PrivateFiles.writeText(path.resolve(FOUNDING_PENDING_FILE), DATA_FOUNDED_TEXT);
+        syncDirectory();
     }
 
     void recordFounding() {

@@ -2,9 +2,13 @@ package wold.tools.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import wold.node.ReplicaInventory;
 import wold.node.monitoring.FoundShardsOperation;
+import wold.raft.ReplicaStatus.WaitReason;
 
 /** Tells the founders, once, that their disks are empty because the cluster is new. */
 public final class ClusterFounding {
@@ -26,24 +30,30 @@ public final class ClusterFounding {
     public void foundCluster(Runnable checkNodes) {
         ClusterFile file = directory.readClusterFile();
         if (!directory.isFoundingPending()) {
-            throw new CommandException(
-                    "the cluster in " + directory.getPath() + " has been founded already. If its nodes"
-                            + " have empty disks, bring the disks back, or see `wold cluster recover`");
+            throw createAlreadyFoundedError();
         }
         try (AdminClient client = new AdminClient(file)) {
-            foundShards(client, false, checkNodes);
-            foundShards(client, true, checkNodes);
+            boolean isResumed = directory.hasFoundedDataShards();
+            if (!isResumed) {
+                foundShards(client, node -> sendOrder(client, node, false), checkNodes);
+                // The cluster can commit as soon as the next order arrives.
+                directory.recordDataShardFounding();
+            }
+            foundShards(
+                    client,
+                    node -> checkDataReplicas(client, node, isResumed) && sendOrder(client, node, true),
+                    checkNodes);
         }
         directory.recordFounding();
     }
 
-    private static void foundShards(AdminClient client, boolean includesMetadata, Runnable checkNodes) {
+    private static void foundShards(
+            AdminClient client, Predicate<ClusterFile.Node> foundReplicas, Runnable checkNodes) {
         if (!Polling.waitUntil(TIMEOUT, POLL_INTERVAL, () -> {
             checkNodes.run();
             return !client.getClusterFile().nodes().stream()
                     .filter(node -> !node.gatewayOnly())
-                    .gather(Gatherers.mapConcurrent(
-                            MAX_CONCURRENT_REQUESTS, node -> sendOrder(client, node, includesMetadata)))
+                    .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, foundReplicas::test))
                     .toList()
                     .contains(false);
         })) {
@@ -51,6 +61,30 @@ public final class ClusterFounding {
                     + " s; start every node, and run the command again:\n"
                     + ClusterStatus.fetchStatus(client).formatText());
         }
+    }
+
+    private CommandException createAlreadyFoundedError() {
+        return new CommandException("the cluster in " + directory.getPath() + " has been founded already. If its nodes"
+                + " have empty disks, bring the disks back, or see `wold cluster recover`");
+    }
+
+    /** Returns whether the node's data replicas are complete. Throws if an order would found one again. */
+    private boolean checkDataReplicas(AdminClient client, ClusterFile.Node node, boolean isResumed) {
+        ReplicaInventory inventory;
+        try {
+            inventory = client.sendOperation(node, "DescribeReplicas", Map.of(), ReplicaInventory.class);
+        } catch (IOException _) {
+            return false;
+        }
+        int metadataShard = inventory.votersByShard().size() - 1;
+        List<ReplicaInventory.Replica> replicas = inventory.replicas().stream()
+                .filter(replica -> replica.shard() != metadataShard)
+                .toList();
+        // The node caches its report, which can therefore precede the orders of this run.
+        if (isResumed && replicas.stream().anyMatch(replica -> replica.waitReason() == WaitReason.FOUNDING)) {
+            throw createAlreadyFoundedError();
+        }
+        return replicas.stream().allMatch(replica -> replica.term() > 0 && !replica.incomplete());
     }
 
     /** Returns whether all replicas of the node that the order covers are current. */

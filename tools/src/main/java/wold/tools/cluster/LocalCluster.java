@@ -158,6 +158,9 @@ public final class LocalCluster implements AutoCloseable {
             if (!Polling.waitUntil(servingTimeout, Duration.ofMillis(50), () -> {
                 checkRunning(node);
                 ClusterStatus.NodeView view = ClusterStatus.fetchNode(client, node);
+                if (view.failure().startsWith("InvalidSignatureException")) {
+                    throw new CommandException("node " + name + " is running, but refuses requests: " + view.failure());
+                }
                 // A node without a cluster map cannot verify the access key while its peers are down.
                 return view.report() != null || view.failure().startsWith("ServiceUnavailable");
             })) {

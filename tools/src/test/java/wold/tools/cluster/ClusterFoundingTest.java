@@ -3,11 +3,15 @@ package wold.tools.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.raft.ReplicaStatus.WaitReason;
 
 class ClusterFoundingTest {
@@ -16,14 +20,7 @@ class ClusterFoundingTest {
     /** The metadata group and three data shards have no replica on c0. */
     @Test
     void foundsTheMetadataGroupOnlyOnceEveryFounderRuns(@TempDir Path directory) {
-        LocalClusterOptions options = LocalClusterOptions.DEFAULT
-                .withNodesPerSite(2)
-                .withLoopCount(1)
-                .withMemoryMib(512)
-                .withShardCount(SHARD_COUNT)
-                .withProfile(NetworkProfile.NONE)
-                .withBasePort(FreePorts.findRange(12));
-        try (LocalCluster cluster = LocalCluster.create(directory, options);
+        try (LocalCluster cluster = LocalCluster.create(directory, createOptions(2));
                 AdminClient client = new AdminClient(cluster.getClusterFile())) {
             List<String> names = List.of("a0", "a1", "b0", "b1", "c1");
             names.forEach(name -> cluster.launchNode(name, false));
@@ -41,6 +38,53 @@ class ClusterFoundingTest {
             cluster.startNodes(false);
             assertThat(new ClusterDirectory(directory).isFoundingPending()).isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void foundsNoShardTwiceAfterAnInterruptionOfTheLastStep(boolean unmountsDisks, @TempDir Path directory)
+            throws IOException {
+        try (LocalCluster cluster = LocalCluster.create(directory, createOptions(1));
+                AdminClient client = new AdminClient(cluster.getClusterFile())) {
+            List<String> names = List.of("a0", "b0", "c0");
+            names.forEach(name -> cluster.launchNode(name, false));
+            LocalClusterTest.waitForStatus(cluster, status -> countUnfoundedMetadataReplicas(status) == 3);
+            assertThatThrownBy(() -> new ClusterFounding(new ClusterDirectory(directory)).foundCluster(() -> {
+                        ClusterStatus status = ClusterStatus.fetchStatus(client);
+                        if (status.listReports().size() == 3 && countUnfoundedMetadataReplicas(status) == 0) {
+                            throw new CancellationException();
+                        }
+                    }))
+                    .isInstanceOf(CancellationException.class);
+            cluster.waitUntilServing();
+
+            if (unmountsDisks) {
+                cluster.close();
+                for (String name : names) {
+                    Path original = Files.move(directory.resolve(name), directory.resolve(name + "-original"));
+                    Files.createDirectory(directory.resolve(name));
+                    Files.copy(original.resolve("node.toml"), cluster.getConfigFile(name));
+                }
+                assertThatThrownBy(() -> cluster.startNodes(false)).hasMessageContaining("has been founded already");
+                cluster.close();
+                for (String name : names) {
+                    Files.move(directory.resolve(name), directory.resolve(name + "-empty"));
+                    Files.move(directory.resolve(name + "-original"), directory.resolve(name));
+                }
+            }
+            cluster.startNodes(false);
+            assertThat(new ClusterDirectory(directory).isFoundingPending()).isFalse();
+        }
+    }
+
+    private static LocalClusterOptions createOptions(int nodesPerSite) {
+        return LocalClusterOptions.DEFAULT
+                .withNodesPerSite(nodesPerSite)
+                .withLoopCount(1)
+                .withMemoryMib(512)
+                .withShardCount(SHARD_COUNT)
+                .withProfile(NetworkProfile.NONE)
+                .withBasePort(FreePorts.findRange(12));
     }
 
     private static long countUnfoundedMetadataReplicas(ClusterStatus status) {

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -268,6 +269,33 @@ class DisasterRecoveryTest {
                 }))
                 .hasMessageContaining("more replicas were lost during the wait");
         assertThat(new ClusterDirectory(directory).readUsedGeneration()).isZero();
+    }
+
+    @Test
+    void readsTheClusterFileAgainAfterTheWait() throws IOException {
+        swapDisks("original", null, "a0", "b0");
+        waitForOutage("a0 cannot prove that every commit survives");
+        var addedNode =
+                new ClusterFile.Node(4, "b1", "b", "http://127.0.0.1:" + FreePorts.findRange(2), null, null, false);
+        ClusterFile original = cluster.getClusterFile();
+        try {
+            assertThatThrownBy(() -> runRecoveryWithWaits(
+                            () -> original.withNode(addedNode).write(cluster.getClusterFilePath())))
+                    .hasMessageContaining("nodes [b1] do not answer");
+        } finally {
+            original.write(cluster.getClusterFilePath());
+        }
+    }
+
+    /** A node whose clock is wrong by over five minutes gives the same error type. */
+    @Test
+    @Timeout(60)
+    void reportsAtOnceThatAStartedNodeRefusesTheSignature() throws IOException {
+        Path file = cluster.getClusterFilePath();
+        Files.writeString(
+                file, Files.readString(file).replace(cluster.getClusterFile().secretAccessKey(), "x".repeat(40)));
+
+        assertThatThrownBy(() -> cluster.startNode("a0")).hasMessageContaining("InvalidSignatureException");
     }
 
     @ParameterizedTest
