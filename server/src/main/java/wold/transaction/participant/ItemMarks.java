@@ -3,6 +3,7 @@ package wold.transaction.participant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.runtime.Invariants;
@@ -75,6 +76,15 @@ final class ItemMarks {
             }
         }
         return null;
+    }
+
+    /** Returns the pending marks that write or check an item of {@code tableId}. */
+    static List<Mark> listPendingMarks(SweepList<Mark> marks, int tableId) {
+        return IntStream.range(0, marks.getElementCount())
+                .mapToObj(marks::getElement)
+                .filter(mark -> mark.isPending()
+                        && mark.getChanges().stream().anyMatch(change -> KeyLayout.getTableId(change.key()) == tableId))
+                .toList();
     }
 
     /** Returns the items of {@code range} that a read cannot take from the store alone. */

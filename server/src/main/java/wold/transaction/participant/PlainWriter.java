@@ -136,10 +136,19 @@ public final class PlainWriter {
         }
     }
 
+    /** Replies after the pending votes on the table are resolved, so that no transaction with the table follows its deletion. */
     public void handleDropTable(ShardLeader leader, Caller caller, int tableId) {
         leader.appendCommand(new Command.DropTable(tableId), true);
         leader.dropTable(tableId);
-        leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
+        List<Mark> marks = ItemMarks.listPendingMarks(leader.marks, tableId);
+        int[] remainingCount = {marks.size() + 1};
+        Runnable countDown = () -> {
+            if (--remainingCount[0] == 0 && leader.isServing()) {
+                leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
+            }
+        };
+        marks.forEach(mark -> mark.addReader(countDown));
+        countDown.run();
     }
 
     public void handleFenceMap(ShardLeader leader, Caller caller, long minMapVersion) {

@@ -212,7 +212,7 @@ public final class ShardReader {
         CollectedRead read = collectedReads.findRead(validate.readId(), validate.collectedAt());
         boolean valid = validate.ignoresWrites()
                 ? validate.collectedAt().term() == leader.term
-                : read != null && (read.validated || !hasNewMark(leader, read));
+                : read != null && (read.validated || !(hasNewMark(leader, read) || hasDroppedTable(leader, read)));
         if (valid) {
             if (read != null) {
                 collectedReads.recordValidation(read);
@@ -316,6 +316,13 @@ public final class ShardReader {
                                 && !read.returnedMarks.contains(vote)
                                 && vote.isDisclosed());
             case Request.Range range -> hasWriteMark(leader, range.range());
+        };
+    }
+
+    private static boolean hasDroppedTable(ShardLeader leader, CollectedRead read) {
+        return switch (read.selection) {
+            case Request.Keys keys -> keys.keys().stream().anyMatch(leader::isTableDropped);
+            case Request.Range range -> leader.isTableDropped(range.range().start());
         };
     }
 
