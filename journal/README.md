@@ -292,6 +292,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H83](bug-h83-signed-authority.md): The JavaScript SDK could make no call over HTTP/2.
 - [H87](bug-h87-leader-change-fails-readiness.md): A leader change failed `/ready` on all nodes.
 - [H84](bug-h84-recover-stale-cluster-file.md): `cluster recover` ignored nodes that were added or removed during its wait.
+- [H85](bug-h85-commands-stop-at-wrong-clock.md): One node with a wrong clock made the operator's commands fail.
 - [H88](bug-h88-start-node-wrong-clock.md): `cluster start-node` waited five minutes for a node with a wrong clock.
 
 ### Tests

@@ -176,6 +176,25 @@ class BackupValidityTest extends BackupTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"expired", "not yet current"})
+    void retriesARequestThatANodeWithAWrongClockRefuses(String reason) throws IOException {
+        byte[] body = "{\"__type\":\"InvalidSignatureException\",\"message\":\"Signature %s: 20270101T000000Z\"}"
+                .formatted(reason)
+                .getBytes(UTF_8);
+        var isRefused = new AtomicBoolean();
+        try (var proxy = new InterceptingProxy(
+                        client,
+                        directory,
+                        (_, _) -> isRefused.getAndSet(true)
+                                ? Optional.empty()
+                                : Optional.of(new AdminClient.Response(400, body)));
+                var proxyClient = new AdminClient(ClusterFile.read(proxy.clusterFile))) {
+            assertThat(TableSchema.listTableNames(new ClusterClient(proxyClient)))
+                    .isEqualTo(listTables());
+        }
+    }
+
     @Test
     void renewsAtThePaceOfTheCreatorsLease() throws Exception {
         client.callCluster("CreateSnapshot", Map.of("ClientRequestToken", "leases", "LeaseSeconds", 6));

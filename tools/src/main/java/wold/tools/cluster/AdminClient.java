@@ -71,7 +71,10 @@ public final class AdminClient implements AutoCloseable {
         public boolean isRetryable() {
             return statusCode >= 500
                     || Set.of("ThrottlingException", "TransactionInProgressException", "RequestTimeoutException")
-                            .contains(getErrorType());
+                            .contains(getErrorType())
+                    // The node's clock may be wrong.
+                    || (getErrorType().equals("InvalidSignatureException")
+                            && describeError().matches(".*: Signature (expired|not yet current): .*"));
         }
 
         public Response requireSuccess() {
