@@ -80,3 +80,8 @@ the table's id gives 503 to current requests at a gateway whose map is old.
 **Test.** `keepsNewerTableAtALaggingNodeThatStartedDuringASiteOutage` failed before.
 
 **Cost.** At such a node, a creator's clock that is ahead delays changes of its table for that long, and no longer for at most 25 s.
+
+The model tester of that fix suspended a node during the outage (`suspended_node_deletes_newer_table`). Its reading of the lost site then lagged like its own clock, and it took the lower of the two sites' times.
+The bound is now the latest of all readings, so one correct clock suffices. `keepsNewerTableAfterLongNetworkDelayIfTwoSitesClocksLag` failed before.
+
+**Cost.** The same delay applies while any clock of another site is as far ahead as the creator's.

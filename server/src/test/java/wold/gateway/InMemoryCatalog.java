@@ -48,6 +48,11 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
+    public long getMaxWallMillis() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public long getOtherSitesWallMillis() {
         return 0;
     }

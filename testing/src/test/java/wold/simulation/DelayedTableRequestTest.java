@@ -197,6 +197,14 @@ class DelayedTableRequestTest {
     }
 
     @Test
+    void keepsNewerTableAfterLongNetworkDelayIfTwoSitesClocksLag() {
+        scenario.cluster
+                .listMachines(machine -> machine.site != Scenario.SITE_C)
+                .forEach(machine -> machine.wallOffsetMillis = -120_000);
+        assertNewerTableRemains(40, 0);
+    }
+
+    @Test
     void keepsNewerTableAfterAPauseThatFollowsALossOfPings() {
         assertNewerTableRemainsAfterSuspension(0);
     }

@@ -8,12 +8,9 @@ import wold.runtime.ClusterClock;
  *
  * @param arrivalMillis in cluster time
  * @param signedSeconds by the client's clock; negative without a signature
- * @param wallMillis by this node's clock, or by the other sites' if both are ahead
+ * @param wallMillis an upper bound of the current time
  */
 record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
-    /** The {@code wallMillis} of a node that lacks the clock of another site, and so cannot bound its own lag. */
-    static final long UNBOUNDED_MILLIS = Long.MAX_VALUE;
-
     /** The resolution of a date, plus the time in which an undelayed request arrives. */
     private static final long EQUAL_DATE_WINDOW_MILLIS = 1_500;
 

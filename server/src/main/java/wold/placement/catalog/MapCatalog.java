@@ -75,6 +75,11 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
+    public long getMaxWallMillis() {
+        return siteClocks.getMaxWallMillis();
+    }
+
+    @Override
     public int getDeletionCount() {
         return cache.getMap().tableDeletions().count();
     }

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import wold.placement.map.ControlContext;
 import wold.placement.map.ControlMessage.WallTime;
 import wold.placement.map.ControlMessage.WallTimeRequest;
@@ -24,11 +24,14 @@ public final class SiteClocks {
 
     private record Reading(long wallMillis, long requestNanos) {}
 
+    /** From this node's monotonic clock to the wall clocks of the other sites. */
+    private record Offsets(long medianMillis, long maxMillis) {}
+
     private final ControlContext context;
     private final Map<String, Reading> readingBySite = new TreeMap<>();
     private final PeerStatus peers;
     private long nextPollNanos;
-    private OptionalLong medianOffsetMillis = OptionalLong.empty();
+    private @Nullable Offsets offsets;
 
     public SiteClocks(ControlContext context, PeerStatus peers) {
         this.peers = peers;
@@ -42,7 +45,7 @@ public final class SiteClocks {
             return;
         }
         nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-        medianOffsetMillis = computeOffsetMillis();
+        offsets = computeOffsets();
         if (context.self().gatewayOnly()
                 || context.getMap().tables().values().stream().allMatch(table -> table.timeToLiveAttribute() == null)) {
             return;
@@ -59,7 +62,7 @@ public final class SiteClocks {
     }
 
     /** Uses the newest probes from each other site, however old, and needs two sites. */
-    private OptionalLong computeOffsetMillis() {
+    private @Nullable Offsets computeOffsets() {
         Map<String, List<WallReading>> readingsBySite = new TreeMap<>();
         for (WallReading reading : peers.getWallReadings()) {
             NodeEntry node = context.getTopology().getNode(reading.nodeId());
@@ -73,8 +76,13 @@ public final class SiteClocks {
                 .map(SiteClocks::listOffsetsMillis)
                 .toList();
         return offsetsBySite.size() < 2
-                ? OptionalLong.empty()
-                : OptionalLong.of(computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast()));
+                ? null
+                : new Offsets(
+                        computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast()),
+                        offsetsBySite.stream()
+                                .flatMapToLong(LongStream::of)
+                                .max()
+                                .orElseThrow());
     }
 
     /** Returns the ascending offsets of the readings that are about as new as the newest one. */
@@ -104,7 +112,15 @@ public final class SiteClocks {
 
     /** See {@link Catalog#getOtherSitesWallMillis}. */
     long getOtherSitesWallMillis() {
-        return medianOffsetMillis.isPresent() ? context.getNanos() / 1_000_000 + medianOffsetMillis.getAsLong() : 0;
+        return offsets == null ? 0 : context.getNanos() / 1_000_000 + offsets.medianMillis();
+    }
+
+    /** See {@link Catalog#getMaxWallMillis}. */
+    long getMaxWallMillis() {
+        return offsets == null
+                ? Long.MAX_VALUE
+                : Math.max(
+                        context.loop().clock().getWallMillis(), context.getNanos() / 1_000_000 + offsets.maxMillis());
     }
 
     public void handleRequest(int senderId, WallTimeRequest request) {
