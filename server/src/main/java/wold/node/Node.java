@@ -16,6 +16,7 @@ import wold.placement.map.ClusterMap;
 import wold.placement.map.MapCache;
 import wold.placement.map.MapFiles;
 import wold.placement.map.MapStatus;
+import wold.placement.map.Upgrade;
 import wold.raft.ReplicaStatus;
 import wold.raft.ResetOrder;
 import wold.raft.ResetResult;
@@ -56,6 +57,11 @@ public final class Node implements AutoCloseable {
         cache.setRevocationListener((key, version) -> {
             if (key.adminRights()) {
                 environment.witness().recordRevocation(key.computeRevocationHash(), version);
+            }
+        });
+        cache.setMapListener(map -> {
+            if (map.version() > 0 && Upgrade.isAssignedId(map.upgrade().id())) {
+                environment.witness().recordUpgrade(map.upgrade().isAddedNode(identity.self().id()));
             }
         });
         // The operator of a new node needs its status most when it reaches no peer.

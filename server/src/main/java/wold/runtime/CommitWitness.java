@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * It also has the latest revocations of admin keys. Any thread may call it.
  */
 public final class CommitWitness {
-    /** A {@link Position}, a {@link ConversionHistory} and a checksum. A power of two, so that no record spans two disk sectors. */
+    /** A {@link Position}, a {@link ConversionHistory}, the upgrade flags and a checksum. A power of two, so that no record spans two disk sectors. */
     private static final int RECORD_BYTES = 64;
 
     /** A {@link Position} and a checksum. */
@@ -23,6 +23,12 @@ public final class CommitWitness {
 
     /** Their records follow those of the shards, and hold a key hash and a map version. */
     private static final int MAX_REVOCATIONS = 1024;
+
+    /** The node has had a cluster map that this data format wrote. */
+    private static final byte UPGRADED_FLAG = 1;
+
+    /** The node was added after that map's upgrade, so no copy from before the upgrade exists. */
+    private static final byte ADDED_NODE_FLAG = 2;
 
     /** Both components are 0 if nothing is recorded. */
     public record Position(long term, long index) {}
@@ -52,6 +58,8 @@ public final class CommitWitness {
     private final SequencedMap<Long, Long> revocationVersionsByKeyHash = new LinkedHashMap<>();
     private final Semaphore revocationSignal = new Semaphore(0);
     private Conversion conversion = new Conversion(0, 0, new byte[0]);
+    private int upgradeFlags;
+    private boolean isConvertingAddedNode;
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
     public CommitWitness(int groupCount) {
@@ -70,6 +78,7 @@ public final class CommitWitness {
                 witness.recordPosition(shard, record.getLong(), record.getLong());
                 witness.histories[shard] =
                         new ConversionHistory(record.getLong(), record.getLong(), record.getLong(), record.getLong());
+                witness.upgradeFlags |= record.get();
             }
         }
         for (int recordIndex = groupCount; recordIndex < encoded.length / RECORD_BYTES; recordIndex++) {
@@ -124,6 +133,15 @@ public final class CommitWitness {
         return revocationVersionsByKeyHash.getOrDefault(keyHash, 0L);
     }
 
+    /** Records that the node has a cluster map with an assigned upgrade id. */
+    public synchronized void recordUpgrade(boolean isAddedNode) {
+        upgradeFlags = UPGRADED_FLAG | (isAddedNode ? ADDED_NODE_FLAG : 0);
+    }
+
+    public synchronized boolean hasRecordedUpgrade() {
+        return upgradeFlags != 0;
+    }
+
     public synchronized long getNextConversionSequence() {
         return Arrays.stream(histories)
                         .mapToLong(ConversionHistory::sequence)
@@ -135,13 +153,15 @@ public final class CommitWitness {
     /** Names the conversion that created the data directory, which this start may have to complete. */
     public synchronized void setConversion(Conversion conversion) {
         this.conversion = conversion;
+        isConvertingAddedNode = (upgradeFlags & ADDED_NODE_FLAG) != 0 && conversion.sequence() >= getNextConversionSequence();
     }
 
     /**
      * Discards the position of {@code shard} if the cluster has rolled back the upgrade that recorded it. The proof is
      * that the replica has had a leader on the earlier release since that upgrade, which needs every voter: its log has a
      * later term, or it has become current under a new disk identity. A copy has neither, even if the earlier release was
-     * started on it. Only a shard's first call for each conversion has an effect.
+     * started on it. On a node that was added after the upgrade, any entry of the earlier release is the proof for all shards.
+     * Only a shard's first call for each conversion has an effect.
      *
      * @param diskIdentity the identity under which the replica was last current; not positive if there is none
      */
@@ -150,20 +170,25 @@ public final class CommitWitness {
         if (conversion.sequence() <= history.sequence()) {
             return;
         }
+        if (isConvertingAddedNode && lastTerm > 0) {
+            isConvertingAddedNode = false;
+            upgradeFlags = UPGRADED_FLAG;
+            for (int discardedShard = 0; discardedShard < terms.length; discardedShard++) {
+                discardPosition(discardedShard);
+            }
+        }
         if (history.firstTerm() == 0) {
             long term = Math.max(lastTerm, terms[shard]);
             histories[shard] = new ConversionHistory(conversion.sequence(), term, term, diskIdentity);
             return;
         }
-        Position format2Position = decodeFormat2Position(conversion.format2Records(), shard);
         // Each upgrade erases the earlier release's marker. Its witness file proves nothing, since a copy can include
         // it.
         boolean hasNewIdentity = diskIdentity > 0
                 && diskIdentity != history.diskIdentity()
                 && diskIdentity == conversion.markerIdentity();
         if (lastTerm > (hasNewIdentity ? history.firstTerm() : history.maxTerm())) {
-            terms[shard] = format2Position.term();
-            indexes[shard] = format2Position.index();
+            discardPosition(shard);
         }
         histories[shard] = new ConversionHistory(
                 conversion.sequence(), history.firstTerm(), Math.max(lastTerm, history.maxTerm()), diskIdentity);
@@ -187,7 +212,8 @@ public final class CommitWitness {
                         .putLong(history.sequence())
                         .putLong(history.firstTerm())
                         .putLong(history.maxTerm())
-                        .putLong(history.diskIdentity());
+                        .putLong(history.diskIdentity())
+.put((byte) upgradeFlags);
             }
         }
         int bodyBytes = RECORD_BYTES - Integer.BYTES;
@@ -195,6 +221,13 @@ public final class CommitWitness {
             buffer.putInt(offset + bodyBytes, computeChecksum(buffer.array(), offset, bodyBytes));
         }
         return buffer.array();
+    }
+
+    /** Keeps only what the earlier release has witnessed. */
+    private void discardPosition(int shard) {
+        Position format2Position = decodeFormat2Position(conversion.format2Records(), shard);
+        terms[shard] = format2Position.term();
+        indexes[shard] = format2Position.index();
     }
 
     private static Position decodeFormat2Position(byte[] encoded, int shard) {

@@ -68,6 +68,38 @@ class CommitWitnessTest {
         assertThat(witness.getPosition(0).index()).isEqualTo(3);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "added node that joined the earlier release, true, 3, 3",
+        "added node on which the earlier release ran alone, true, 0, 70",
+        "copy of a node that was upgraded with an empty disk, false, 3, 70"
+    })
+    void discardsAPositionAtTheFirstConversionOnlyOnAnAddedNode(
+            String name, boolean isAddedNode, long lastTerm, long expectedIndex) {
+        witness.recordUpgrade(isAddedNode);
+        witness.recordPosition(0, 3, 70);
+        witness = CommitWitness.decodeRecords(1, witness.encodeRecords());
+        assertThat(witness.hasRecordedUpgrade()).isTrue();
+        convertLog(lastTerm, 11, 0, 3);
+        assertThat(witness.getPosition(0).index()).as(name).isEqualTo(expectedIndex);
+    }
+
+    @Test
+    void keepsAPositionIfAnAddedNodeReturnsToItsCopyFromTheRollback() {
+        witness.recordUpgrade(true);
+        convertAndCommit(3, 11);
+        convertLog(3, 11, 0, 0);
+        assertThat(witness.getPosition(0).index()).isEqualTo(70);
+    }
+
+    @Test
+    @ExpectedToFail("H86: this log equals an older copy, from when the node held the shard")
+    void discardsAPositionOfAShardThatMovedHereBeforeAndAfterARollback() {
+        convertAndCommit(0, 0);
+        convertLog(1, 11, 11, 3);
+        assertThat(witness.getPosition(0).index()).isEqualTo(3);
+    }
+
     @Test
     void ignoresTheLaterTermsOfAConvertedDirectory() {
         convertAndCommit(2, 10);

@@ -22,6 +22,7 @@ public record ProcessSnapshot(
         boolean warmingUp,
         boolean draining,
         boolean refusedAsRemoved,
+        boolean upgradeAbandoned,
         long loopIterationCount,
         long loopLagNanos,
         int peerConnectionCount,
@@ -34,6 +35,10 @@ public record ProcessSnapshot(
     String findUnreadyReason() {
         if (draining) {
             return "shutting down";
+        }
+        if (upgradeAbandoned) {
+            return "not a member of the cluster: it was added during an upgrade that was rolled back;"
+                    + " use an empty data directory, and delete its witness file";
         }
         if (refusedAsRemoved) {
             return "not a member of the cluster: its id was removed; use a new id and an empty data directory";

@@ -148,6 +148,8 @@ final class NodeFactory {
             Files.deleteIfExists(config.getFormat2WitnessFile());
             network.setMembershipCheck(
                     identity -> findMembershipConflict(node.getMap().topology(), identity));
+            network.setUpgradeCheck(new UpgradeFence(
+                    config.identity().self().id(), node::getMap, witness.hasRecordedUpgrade(), contexts.getFirst().clock()));
             return node;
         } catch (IllegalStateException exception) {
             throw new StartupException(

@@ -27,7 +27,8 @@ public record ClusterMap(
         SortedMap<String, AccessKey> accessKeys,
         InheritedTables inheritedTables,
         ExecutedCalls executedCalls,
-        TableDeletions tableDeletions) {
+        TableDeletions tableDeletions,
+        Upgrade upgrade) {
 
     public static ClusterMap createFounding(Topology topology, AccessKey initialKey) {
         byte[] description = topology.getNodes().stream()
@@ -46,7 +47,8 @@ public record ClusterMap(
                         Collections.emptySortedMap(),
                         InheritedTables.NONE,
                         ExecutedCalls.NONE,
-                        TableDeletions.NONE)
+                        TableDeletions.NONE,
+ Upgrade.createFromTopology(Upgrade.FOUNDING_ID, topology))
                 .withAccessKey(initialKey);
     }
 
@@ -60,7 +62,8 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                upgrade);
     }
 
     public ClusterMap withMinNextTableId(int minId) {
@@ -73,7 +76,8 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                upgrade);
     }
 
     public ClusterMap withTopology(Topology newTopology) {
@@ -86,7 +90,8 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                upgrade);
     }
 
     public ClusterMap withTable(TableDefinition table) {
@@ -100,7 +105,8 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                upgrade);
     }
 
     public ClusterMap withoutTable(String name) {
@@ -113,7 +119,8 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables.withDeleted(tables.get(name)),
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                upgrade);
     }
 
     public ClusterMap withAccessKey(AccessKey key) {
@@ -126,7 +133,8 @@ public record ClusterMap(
                 copyWith(accessKeys, key.id(), key),
                 inheritedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                upgrade);
     }
 
     public ClusterMap withoutAccessKey(String id) {
@@ -139,7 +147,8 @@ public record ClusterMap(
                 copyWithout(accessKeys, id),
                 inheritedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                upgrade);
     }
 
     ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
@@ -152,7 +161,8 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 newCalls,
-                tableDeletions);
+                tableDeletions,
+                upgrade);
     }
 
     public ClusterMap withTableDeletions(TableDeletions newDeletions) {
@@ -165,7 +175,12 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                newDeletions);
+                newDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withUpgrade(Upgrade newUpgrade) {
+        return new ClusterMap(clusterId, version, topology, nextTableId, tables, accessKeys, inheritedTables, executedCalls, tableDeletions, newUpgrade);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

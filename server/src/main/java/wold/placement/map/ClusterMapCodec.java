@@ -27,7 +27,7 @@ import wold.runtime.DecodingException;
 
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
-    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls} or {@link TableDeletions}. */
+    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls}, {@link TableDeletions} or {@link Upgrade}. */
     private static final int FORMAT_VERSION = 3;
 
     private static final int REPLICAS_SECTION_INDEX = 3;
@@ -121,7 +121,10 @@ public final class ClusterMapCodec {
                                 reader,
                                 source -> new ExecutedCalls.Entry(
                                         source.readLong(), source.readVarlong(), source.readBoolean()))),
-                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader));
+                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader),
+                formatVersion < 3
+                        ? Upgrade.createFromTopology(Upgrade.PENDING_ID, topology)
+                        : new Upgrade(reader.readVarlong(), reader.readVarint()));
     }
 
     private static ByteWriter encodeCatalog(ClusterMap map) {
@@ -137,7 +140,7 @@ public final class ClusterMapCodec {
                         .writeVarint(entry.signedSeconds())
                         .writeBoolean(entry.isFirstAttempt()));
         map.tableDeletions().writeTo(writer);
-        return writer;
+        return writer.writeVarint(map.upgrade().id()).writeVarint(map.upgrade().maxInheritedNodeId());
     }
 
     private static ByteWriter encodeNodeStates(Topology topology) {

@@ -1,6 +1,7 @@
 package wold.placement.map;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import wold.routing.Member;
@@ -17,6 +18,7 @@ public final class MapCache {
     private volatile boolean isFoundingMapConfirmed;
     private volatile boolean mayHaveUnfencedKey;
     private ObjLongConsumer<AccessKey> revocationListener = (_, _) -> {};
+    private Consumer<ClusterMap> mapListener = _ -> {};
     private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
@@ -49,6 +51,12 @@ public final class MapCache {
     /** {@code listener} gets each key that a new map lacks, and that map's version. */
     public synchronized void setRevocationListener(ObjLongConsumer<AccessKey> listener) {
         revocationListener = listener;
+    }
+
+    /** {@code listener} gets the cached map, and then each new one. */
+    public synchronized void setMapListener(Consumer<ClusterMap> listener) {
+        mapListener = listener;
+        listener.accept(map);
     }
 
     public ClusterMap getMap() {
@@ -126,6 +134,7 @@ public final class MapCache {
                 .forEach(key -> revocationListener.accept(key, version));
         sections = MapSections.splitMap(encoded);
         map = newMap;
+        mapListener.accept(newMap);
         if (mayHaveUnfencedKey && !ClusterMapCodec.hasEarlierFormat(encoded)) {
             mayHaveUnfencedKey = false;
         }

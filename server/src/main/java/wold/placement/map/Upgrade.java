@@ -1,0 +1,40 @@
+package wold.placement.map;
+
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+
+/**
+ * Identifies one upgrade to data format 3. After a rollback, the next upgrade repeats map versions and terms, but has another id.
+ *
+ * @param id the wall time of the upgrade's first write of the map, or one of the constants
+ * @param maxInheritedNodeId the highest node id before the upgrade
+ */
+public record Upgrade(long id, int maxInheritedNodeId) {
+    /** Announced by a node that has no stored map. */
+    public static final long UNKNOWN_ID = 0;
+
+    /** The map was written by an earlier release. */
+    public static final long PENDING_ID = 1;
+
+    /** No earlier release has written the map. */
+    public static final long FOUNDING_ID = 2;
+
+    static Upgrade createFromTopology(long id, Topology topology) {
+        return new Upgrade(
+                id, topology.getNodes().stream().mapToInt(NodeEntry::getId).max().orElse(0));
+    }
+
+    public static boolean isAssignedId(long id) {
+        return id > PENDING_ID;
+    }
+
+    /** Returns true only if {@code nodeId} was no member before the upgrade. */
+    public boolean isAddedNode(int nodeId) {
+        return nodeId > maxInheritedNodeId;
+    }
+
+    /** Keeps an id that is already assigned. */
+    Upgrade withAssignedId(long wallMillis) {
+        return isAssignedId(id) ? this : new Upgrade(Math.max(wallMillis, FOUNDING_ID + 1), maxInheritedNodeId);
+    }
+}
