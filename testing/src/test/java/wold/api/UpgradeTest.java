@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,38 @@ class UpgradeTest {
             runShell("rm -r ?0/data ?0/*.witness");
             extractArchive(dataFormat);
             startAndAssertStatus(ClusterStatus::isSettled);
+        }
+    }
+
+    @Test
+    void ignoresTheMapOfANodeThatWasAddedBeforeARollback() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive(2);
+            runShell("mkdir copies && cp -r --parents ?0/data copies");
+            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
+                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
+                client.deleteTable(request -> request.tableName("events"));
+                cluster.addNode("b");
+            }
+            runShell("rm -r ?0/data ?0/*.witness && cp -r copies/?0 .");
+
+            try (LocalCluster cluster = LocalCluster.open(directory);
+                    AdminClient admin = new AdminClient(cluster.getClusterFile());
+                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
+                cluster.getClusterFile().nodes().forEach(node -> cluster.launchNode(node.name(), false));
+                Predicate<ClusterStatus.NodeView> isAbandoned = view -> view.report() != null
+                        && String.valueOf(view.report().unreadyReason()).contains("rolled back");
+                while (!ClusterStatus.fetchStatus(admin).nodes().stream()
+                        .allMatch(isAbandoned.or(ClusterStatus.NodeView::isReady))) {
+                    Thread.sleep(200);
+                }
+                assertThat(client.listTables().tableNames()).contains("events");
+                assertThat(ClusterStatus.fetchStatus(admin).nodes())
+                        .filteredOn(isAbandoned)
+                        .extracting(view -> view.node().name())
+                        .containsExactly("b1");
+            }
         }
     }
 
