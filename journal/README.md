@@ -183,6 +183,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L68](bug-l68-leading-clock-evicts-calls.md): One call from a clock that was ahead erased the record of executed calls.
 - [L72](bug-l72-request-spans-table-deletion.md): A request that spanned a table's deletion showed part of a transaction.
 - [L69](bug-l69-lagging-site-expires-key.md): A key applied twice while one site's wall clock lagged and another site was down.
+- [L70](bug-l70-node-of-abandoned-upgrade.md): A node that was added before a rollback brought the abandoned map back.
 - [L71](bug-l71-interrupted-founding.md): An interrupted `cluster found` could found the cluster again.
 
 ### Security
@@ -293,6 +294,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H87](bug-h87-leader-change-fails-readiness.md): A leader change failed `/ready` on all nodes.
 - [H84](bug-h84-recover-stale-cluster-file.md): `cluster recover` ignored nodes that were added or removed during its wait.
 - [H85](bug-h85-commands-stop-at-wrong-clock.md): One node with a wrong clock made the operator's commands fail.
+- [H86](bug-h86-witness-of-added-node.md): The witnesses of added nodes stopped the upgrade after a rollback.
 - [H88](bug-h88-start-node-wrong-clock.md): `cluster start-node` waited five minutes for a node with a wrong clock.
 
 ### Tests

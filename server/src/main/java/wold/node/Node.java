@@ -61,7 +61,9 @@ public final class Node implements AutoCloseable {
         });
         cache.setMapListener(map -> {
             if (map.version() > 0 && Upgrade.isAssignedId(map.upgrade().id())) {
-                environment.witness().recordUpgrade(map.upgrade().isAddedNode(identity.self().id()));
+                environment
+                        .witness()
+                        .recordUpgrade(map.upgrade().isAddedNode(identity.self().id()));
             }
         });
         // The operator of a new node needs its status most when it reaches no peer.

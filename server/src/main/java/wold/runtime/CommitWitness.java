@@ -153,7 +153,8 @@ public final class CommitWitness {
     /** Names the conversion that created the data directory, which this start may have to complete. */
     public synchronized void setConversion(Conversion conversion) {
         this.conversion = conversion;
-        isConvertingAddedNode = (upgradeFlags & ADDED_NODE_FLAG) != 0 && conversion.sequence() >= getNextConversionSequence();
+        isConvertingAddedNode =
+                (upgradeFlags & ADDED_NODE_FLAG) != 0 && conversion.sequence() >= getNextConversionSequence();
     }
 
     /**
@@ -213,7 +214,7 @@ public final class CommitWitness {
                         .putLong(history.firstTerm())
                         .putLong(history.maxTerm())
                         .putLong(history.diskIdentity())
-.put((byte) upgradeFlags);
+                        .put((byte) upgradeFlags);
             }
         }
         int bodyBytes = RECORD_BYTES - Integer.BYTES;

@@ -149,7 +149,10 @@ final class NodeFactory {
             network.setMembershipCheck(
                     identity -> findMembershipConflict(node.getMap().topology(), identity));
             network.setUpgradeCheck(new UpgradeFence(
-                    config.identity().self().id(), node::getMap, witness.hasRecordedUpgrade(), contexts.getFirst().clock()));
+                    config.identity().self().id(),
+                    node::getMap,
+                    witness.hasRecordedUpgrade(),
+                    contexts.getFirst().clock()));
             return node;
         } catch (IllegalStateException exception) {
             throw new StartupException(

@@ -48,7 +48,7 @@ public record ClusterMap(
                         InheritedTables.NONE,
                         ExecutedCalls.NONE,
                         TableDeletions.NONE,
- Upgrade.createFromTopology(Upgrade.FOUNDING_ID, topology))
+                        Upgrade.createFromTopology(Upgrade.FOUNDING_ID, topology))
                 .withAccessKey(initialKey);
     }
 
@@ -180,7 +180,17 @@ public record ClusterMap(
     }
 
     public ClusterMap withUpgrade(Upgrade newUpgrade) {
-        return new ClusterMap(clusterId, version, topology, nextTableId, tables, accessKeys, inheritedTables, executedCalls, tableDeletions, newUpgrade);
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                tableDeletions,
+                newUpgrade);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

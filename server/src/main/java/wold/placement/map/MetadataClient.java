@@ -164,7 +164,8 @@ public final class MetadataClient {
             return;
         }
         long version = currentMap.version() + 1;
-        Upgrade upgrade = currentMap.upgrade().withAssignedId(context.loop().clock().getWallMillis());
+        Upgrade upgrade =
+                currentMap.upgrade().withAssignedId(context.loop().clock().getWallMillis());
         byte[] encoded = ClusterMapCodec.encode(changedMap.withVersion(version).withUpgrade(upgrade));
         WriteAction action = WriteAction.createPut(encodeItem(version, encoded))
                 .setNames(Items.encode(Map.of("#version", "version")));

@@ -21,7 +21,8 @@ public record Upgrade(long id, int maxInheritedNodeId) {
 
     static Upgrade createFromTopology(long id, Topology topology) {
         return new Upgrade(
-                id, topology.getNodes().stream().mapToInt(NodeEntry::getId).max().orElse(0));
+                id,
+                topology.getNodes().stream().mapToInt(NodeEntry::getId).max().orElse(0));
     }
 
     public static boolean isAssignedId(long id) {

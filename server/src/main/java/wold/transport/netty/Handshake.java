@@ -12,7 +12,8 @@ import wold.runtime.DecodingException;
  * @param refusal why the sender refuses the receiver, or empty
  * @param upgradeId the sender's {@link UpgradeCheck#getUpgradeId}
  */
-record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int receiverId, String refusal, long upgradeId) {
+record Handshake(
+        int protocolVersion, String clusterId, PeerIdentity sender, int receiverId, String refusal, long upgradeId) {
     static final int MAX_BYTES = 4096;
     private static final int MAGIC = 0x574F4C44;
 

@@ -18,8 +18,10 @@ class UpgradeFenceTest {
 
     private static final ClusterMap FOUNDING_MAP = ClusterMap.createFounding(
             Topologies.createTopology(1, 4, 3), new AccessKey("key", "secret", true, true, false));
-    private static final int FOUNDER_ID = FOUNDING_MAP.topology().getNodes().getFirst().getId();
-    private static final int OTHER_FOUNDER_ID = FOUNDING_MAP.topology().getNodes().getLast().getId();
+    private static final int FOUNDER_ID =
+            FOUNDING_MAP.topology().getNodes().getFirst().getId();
+    private static final int OTHER_FOUNDER_ID =
+            FOUNDING_MAP.topology().getNodes().getLast().getId();
 
     private static final class ManualClock implements Clock {
         long nanos;

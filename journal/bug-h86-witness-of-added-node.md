@@ -1,0 +1,19 @@
+# H86: the witnesses of added nodes stopped the upgrade after a rollback
+
+**Found by** a model tester of the operator's tools (`upgrade_after_rollback_with_added_nodes`).
+
+**Symptom.** Two nodes were added after an upgrade, emptied at its rollback, and joined 0.2.0. The next upgrade left 4 of 9 shards in `LOST_DISKS`.
+
+**Cause.** The proof of a rollback compares a replica with its previous conversion ([H17](bug-h17-upgrade-after-rollback.md)), and these nodes had none.
+
+**Fix.** The witness records that the node's id exceeds all ids from before the upgrade ([L70](bug-l70-node-of-abandoned-upgrade.md)). Such a node has no old copy,
+so a log entry of an earlier release proves the rollback for all shards. The script passes.
+
+**Rejected.** Discarding the position at every first conversion. A node that was upgraded with an empty disk could then vote with an old copy, as in L46.
+
+**Open.** A shard that moved to any other node both before and after the rollback has no previous conversion either, and its log equals an older copy.
+`CommitWitnessTest.discardsAPositionOfAShardThatMovedHereBeforeAndAfterARollback` is expected to fail.
+
+**Test.** `CommitWitnessTest.discardsAPositionAtTheFirstConversionOnlyOnAnAddedNode` fails without the fix.
+
+**Cost.** One previously unused byte in each record of the witness.
