@@ -185,6 +185,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L69](bug-l69-lagging-site-expires-key.md): A key applied twice while one site's wall clock lagged and another site was down.
 - [L70](bug-l70-node-of-abandoned-upgrade.md): A node that was added before a rollback brought the abandoned map back.
 - [L71](bug-l71-interrupted-founding.md): An interrupted `cluster found` could found the cluster again.
+- [L73](bug-l73-invalid-key-declined.md): The Java client recorded an invalid item key as a decline.
 
 ### Security
 
@@ -296,6 +297,8 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H85](bug-h85-commands-stop-at-wrong-clock.md): One node with a wrong clock made the operator's commands fail.
 - [H86](bug-h86-witness-of-added-node.md): The witnesses of added nodes stopped the upgrade after a rollback.
 - [H88](bug-h88-start-node-wrong-clock.md): `cluster start-node` waited five minutes for a node with a wrong clock.
+- [H91](bug-h91-stalled-response-body.md): The Java client exceeded its deadline with `UrlConnectionHttpClient`.
+- [H92](bug-h92-base-port-after-removal.md): `deploy` shifted the base port after a removal.
 
 ### Tests
 

@@ -1,11 +1,11 @@
 package wold.client;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +29,12 @@ final class IdempotentWrite {
     /** Returned items above this size can be the reason why the upload of a decline fails. */
     private static final int LARGE_DECLINE_BYTES = 16 << 10;
 
+    /** Only its message distinguishes a key schema mismatch from an update that is invalid for the stored item. */
+    private static final List<String> INVALID_KEY_MESSAGE_PREFIXES = List.of(
+            "The provided key element does not match the schema",
+            "One or more parameter values were invalid: Missing the key ",
+            "One or more parameter values were invalid: Type mismatch for key ");
+
     private final RetryLoop loop;
     private final String tableName;
     private final IdempotencyItem keyItem;
@@ -45,25 +51,40 @@ final class IdempotentWrite {
                 sendTransaction(items);
                 return new Outcome.Committed();
             } catch (TransactionCanceledException e) {
+                if (e.cancellationReasons().stream().anyMatch(IdempotentWrite::isInvalidKey)) {
+                    return readOutcomeOrThrow(e);
+                }
                 Outcome outcome = resolveCancellation(e.cancellationReasons());
                 if (outcome != null) {
                     return outcome;
                 }
                 loop.waitBeforeRetry(RetryPolicy.Failure.CONFLICT, e);
             } catch (DynamoDbException e) {
-                // The request may have been valid for the tables of an earlier call.
-                Outcome outcome = isInvalidRequest(e) || e instanceof ResourceNotFoundException ? readOutcome() : null;
-                if (outcome == null) {
-                    throw e;
+                if (isInvalidRequest(e) || e instanceof ResourceNotFoundException) {
+                    return readOutcomeOrThrow(e);
                 }
-                return outcome;
+                throw e;
             }
         }
     }
 
+    /** A request that fails with {@code error} may have been valid for the tables of an earlier call. */
+    private Outcome readOutcomeOrThrow(DynamoDbException error) throws DeadlineException {
+        Outcome outcome = readOutcome();
+        if (outcome == null) {
+            throw error;
+        }
+        return outcome;
+    }
+
+    private static boolean isInvalidKey(CancellationReason reason) {
+        return reason.code().equals("ValidationError")
+                && INVALID_KEY_MESSAGE_PREFIXES.stream().anyMatch(String.valueOf(reason.message())::startsWith);
+    }
+
     /** Resends one token while the idempotency item is unchanged. */
     private void sendTransaction(List<TransactWriteItem> items) throws DeadlineException {
-        Map<Map<String, AttributeValue>, String> tokenByKeyItem = new HashMap<>();
+        Map<Map<String, AttributeValue>, String> tokenByKeyItem = new ConcurrentHashMap<>();
         loop.sendRequest((client, timeout) -> {
             Map<String, AttributeValue> commit = keyItem.encodeCommit();
             String token = tokenByKeyItem.computeIfAbsent(

@@ -23,7 +23,7 @@ final class KeyExpiry {
     }
 
     /** Returns the epoch second for a request that is sent now. */
-    long computeEpochSecond() {
+    synchronized long computeEpochSecond() {
         Instant minExpiry = clock.instant().plus(MIN_RETENTION).plusMillis(deadlineMillis);
         if (expiry.isBefore(minExpiry)) {
             expiry = minExpiry.plus(INCREASE_MARGIN);

@@ -53,19 +53,21 @@ final class RetryLoop {
                 : policy.requestTimeoutMillis();
     }
 
-    /** Repeats one idempotent request until it succeeds. Throws any error that a resend would not change. */
+    /**
+     * Repeats one idempotent request until it succeeds. Throws any error that a resend would not change.
+     * {@code request} must be thread-safe, because an attempt that has timed out can overlap the next.
+     */
     @CanIgnoreReturnValue
     <T> T sendRequest(BiFunction<DynamoDbClient, AwsRequestOverrideConfiguration, T> request) throws DeadlineException {
         while (true) {
             Endpoints.Endpoint endpoint = endpoints.selectEndpoint(firstSiteIndex);
             long timeoutMillis =
                     Math.max(1, Math.min(policy.deadlineMillis() - getElapsedMillis(), requestTimeoutMillis));
+            var overrides = AwsRequestOverrideConfiguration.builder()
+                    .apiCallTimeout(Duration.ofMillis(timeoutMillis))
+                    .build();
             try {
-                return request.apply(
-                        endpoint.client,
-                        AwsRequestOverrideConfiguration.builder()
-                                .apiCallTimeout(Duration.ofMillis(timeoutMillis))
-                                .build());
+                return RequestExecutor.executeRequest(() -> request.apply(endpoint.client, overrides), timeoutMillis);
             } catch (SdkException e) {
                 handleError(endpoint, timeoutMillis, e);
             } catch (UncheckedIOException e) {

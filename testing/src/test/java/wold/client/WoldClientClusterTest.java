@@ -1,6 +1,7 @@
 package wold.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import software.amazon.awssdk.services.dynamodb.model.GetItemRequest;
 import software.amazon.awssdk.services.dynamodb.model.KeyType;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
+import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
 import wold.api.SmallCluster;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.LocalCluster;
@@ -160,6 +162,44 @@ class WoldClientClusterTest {
             assertThat(first.writeTransaction("overdraft", createDebit("restarted", 1)))
                     .isInstanceOf(Outcome.Declined.class);
             assertThat(readBalance(first, "restarted")).isEqualTo("0");
+        }
+    }
+
+    @Test
+    void throwsForInvalidItemKeyWithoutConsumingIdempotencyKey() {
+        openAccount("invalid-key", 30);
+        var numericKey = Map.of("id", AttributeValue.fromN("1"));
+        var itemWithoutKey = Map.of("name", AttributeValue.fromS("1"));
+        List<TransactWriteItem> invalidItems = List.of(
+                TransactWriteItem.builder()
+                        .delete(delete -> delete.tableName("accounts").key(numericKey))
+                        .build(),
+                TransactWriteItem.builder()
+                        .put(put -> put.tableName("accounts").item(numericKey))
+                        .build(),
+                TransactWriteItem.builder()
+                        .put(put -> put.tableName("accounts").item(itemWithoutKey))
+                        .build());
+        try (WoldClient client = startClient()) {
+            for (TransactWriteItem item : invalidItems) {
+                assertThatThrownBy(() -> client.writeTransaction("invalid-key", List.of(item)))
+                        .isInstanceOf(TransactionCanceledException.class);
+            }
+            assertThat(client.writeTransaction("invalid-key", createDebit("invalid-key", 30)))
+                    .isEqualTo(COMMITTED);
+            assertThat(client.writeTransaction("invalid-key", invalidItems.subList(0, 1)))
+                    .isEqualTo(new Outcome.KeyReused());
+        }
+    }
+
+    @Test
+    void declinesUpdateThatIsInvalidForStoredItem() {
+        var item = TransactWriteItem.builder()
+                .update(update ->
+                        update.tableName("accounts").key(createKey("absent")).updateExpression("SET balance = bonus"))
+                .build();
+        try (WoldClient client = startClient()) {
+            assertThat(client.writeTransaction("invalid-update", List.of(item))).isInstanceOf(Outcome.Declined.class);
         }
     }
 

@@ -35,7 +35,12 @@ public record ClusterFile(
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
-    /** {@code pid} is that of the latest start, and null for a node that runs on another machine. */
+    /**
+     * One entry of {@code nodes}.
+     *
+     * @param pid that of the latest start, and null for a node that runs on another machine
+     * @param basePort the base port of a deployed host, or null until one of that host's nodes is removed
+     */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Node(
             int id,
@@ -44,15 +49,31 @@ public record ClusterFile(
             String endpoint,
             @Nullable Long pid,
             @Nullable String dataDirectory,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gatewayOnly) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gatewayOnly,
+            @Nullable Integer basePort) {
         public Node {
             checkPresent(name, "name");
             checkPresent(site, "site");
             checkPresent(endpoint, "endpoint");
         }
 
+        public Node(
+                int id,
+                String name,
+                String site,
+                String endpoint,
+                @Nullable Long pid,
+                @Nullable String dataDirectory,
+                boolean gatewayOnly) {
+            this(id, name, site, endpoint, pid, dataDirectory, gatewayOnly, null);
+        }
+
+        Node withBasePort(int newBasePort) {
+            return new Node(id, name, site, endpoint, pid, dataDirectory, gatewayOnly, newBasePort);
+        }
+
         Node withPid(long newPid) {
-            return new Node(id, name, site, endpoint, newPid, dataDirectory, gatewayOnly);
+            return new Node(id, name, site, endpoint, newPid, dataDirectory, gatewayOnly, basePort);
         }
     }
 
@@ -150,13 +171,14 @@ public record ClusterFile(
     }
 
     ClusterFile withoutNode(String name) {
+        List<Node> updatedNodes = profile == null ? Deployment.recordBasePort(this, name) : nodes;
         return new ClusterFile(
                 accessKeyId,
                 secretAccessKey,
                 region,
                 caFile,
                 profile,
-                nodes.stream().filter(node -> !node.name().equals(name)).toList(),
+                updatedNodes.stream().filter(node -> !node.name().equals(name)).toList(),
                 Stream.concat(removedNodes.stream(), Stream.of(name)).distinct().toList());
     }
 

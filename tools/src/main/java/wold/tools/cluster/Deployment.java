@@ -193,8 +193,22 @@ public record Deployment(
                         Collectors.toList()));
     }
 
+    /** Returns the nodes of {@code file}, with {@code basePort} set on the host of {@code nodeName}. */
+    static List<ClusterFile.Node> recordBasePort(ClusterFile file, String nodeName) {
+        List<ClusterFile.Node> hostNodes = groupByHost(file).values().stream()
+                .filter(nodes -> nodes.stream().anyMatch(node -> node.name().equals(nodeName)))
+                .findFirst()
+                .orElse(List.of());
+        return file.nodes().stream()
+                .map(node -> hostNodes.contains(node) ? node.withBasePort(getBasePort(hostNodes)) : node)
+                .toList();
+    }
+
     private static int getBasePort(List<ClusterFile.Node> hostNodes) {
-        return ClusterDirectory.getClientAddress(hostNodes.getFirst()).port();
+        ClusterFile.Node firstNode = hostNodes.getFirst();
+        return Objects.requireNonNullElse(
+                firstNode.basePort(),
+                ClusterDirectory.getClientAddress(firstNode).port());
     }
 
     private static Path getDataDirectory(ClusterFile.Node node) {

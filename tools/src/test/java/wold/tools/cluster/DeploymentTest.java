@@ -160,6 +160,21 @@ class DeploymentTest {
         assertThat(config.identity().self().endpoint()).isEqualTo("https://127.0.0.5:9000");
     }
 
+    @ParameterizedTest
+    @CsvSource({"b1, b2", "b2, b1", "b3, b1"})
+    void inheritsBasePortAfterRemovalOfFirstNode(String firstRemoved, String secondRemoved) throws IOException {
+        generateFiles(HOSTS);
+        assertThat(runDeploy(HOSTS + "127.0.0.4 b 3", "--base-port=9000")).isEmpty();
+        Path file = directory.resolve("out/cluster.json");
+        ClusterFile.readVerbatim(file).withoutNode(firstRemoved).write(file);
+        ClusterFile.readVerbatim(file).withoutNode(secondRemoved).write(file);
+        Files.move(directory.resolve("out/hosts/127.0.0.4"), directory.resolve("moved"));
+        assertThat(runDeploy(HOSTS + "127.0.0.4 b", "--base-port=9000")).isEmpty();
+        assertThat(runDeploy(HOSTS + "127.0.0.4 b\n127.0.0.5 c", "--replicas=3"))
+                .isEmpty();
+        assertThat(ClusterFile.read(file).getNode("c1").endpoint()).isEqualTo("https://127.0.0.5:9000");
+    }
+
     @Test
     void regeneratesMissingHostDirectoryWithSameNodes() throws IOException {
         generateFiles(HOSTS);
