@@ -11,9 +11,18 @@ so a log entry of an earlier release proves the rollback for all shards. The scr
 
 **Rejected.** Discarding the position at every first conversion. A node that was upgraded with an empty disk could then vote with an old copy, as in L46.
 
-**Open.** A shard that moved to any other node both before and after the rollback has no previous conversion either, and its log equals an older copy.
-`CommitWitnessTest.discardsAPositionOfAShardThatMovedHereBeforeAndAfterARollback` is expected to fail.
-
 **Test.** `CommitWitnessTest.discardsAPositionAtTheFirstConversionOnlyOnAnAddedNode` fails without the fix.
 
 **Cost.** One previously unused byte in each record of the witness.
+
+## A shard that moved to the same node in both histories
+
+**Found by** the same model tester (`upgrade_after_rollback_with_repairs`). Automatic repairs suffice, and such a replica has no previous conversion either.
+
+**Fix.** If 0.2.0 had never witnessed the shard on that node at the previous conversion, the proof is that it has now, and that its marker has the replica's new disk identity.
+The script passes, as does `CommitWitnessTest.discardsAPositionOfAMovedShardOnlyAfterARollback`, whose first row failed.
+
+**Open.** A reboot erases the marker, and 0.1.0 has no witness. The log then equals an older copy.
+`CommitWitnessTest.discardsAPositionOfAMovedShardAfterARollbackAndAReboot` is expected to fail.
+
+**Cost.** A copy passes that proof if it is restored with its marker and its witness of 0.2.0, and the node had lost that witness and the replica before the upgrade.

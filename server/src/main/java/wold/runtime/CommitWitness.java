@@ -178,16 +178,22 @@ public final class CommitWitness {
                 discardPosition(discardedShard);
             }
         }
-        if (history.firstTerm() == 0) {
-            long term = Math.max(lastTerm, terms[shard]);
-            histories[shard] = new ConversionHistory(conversion.sequence(), term, term, diskIdentity);
-            return;
-        }
         // Each upgrade erases the earlier release's marker. Its witness file proves nothing, since a copy can include
         // it.
         boolean hasNewIdentity = diskIdentity > 0
                 && diskIdentity != history.diskIdentity()
                 && diskIdentity == conversion.markerIdentity();
+        if (history.firstTerm() == 0) {
+            // Release 0.2.0 keeps the position of a removed replica, so this one is newer than the previous conversion.
+            if (history.sequence() > 0
+                    && hasNewIdentity
+                    && decodeFormat2Position(conversion.format2Records(), shard).index() > 0) {
+                discardPosition(shard);
+            }
+            long term = Math.max(lastTerm, terms[shard]);
+            histories[shard] = new ConversionHistory(conversion.sequence(), term, term, diskIdentity);
+            return;
+        }
         if (lastTerm > (hasNewIdentity ? history.firstTerm() : history.maxTerm())) {
             discardPosition(shard);
         }

@@ -92,11 +92,20 @@ class CommitWitnessTest {
         assertThat(witness.getPosition(0).index()).isEqualTo(70);
     }
 
-    @Test
-    @ExpectedToFail("H86: this log equals an older copy, from when the node held the shard")
-    void discardsAPositionOfAShardThatMovedHereBeforeAndAfterARollback() {
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({"rollback, 11, 3, 3", "older copy, 0, 0, 70", "older copy with its marker, 11, 0, 70"})
+    void discardsAPositionOfAMovedShardOnlyAfterARollback(
+            String name, long markerIdentity, long format2Index, long expectedIndex) {
         convertAndCommit(0, 0);
-        convertLog(1, 11, 11, 3);
+        convertLog(1, 11, markerIdentity, format2Index);
+        assertThat(witness.getPosition(0).index()).as(name).isEqualTo(expectedIndex);
+    }
+
+    @Test
+    @ExpectedToFail("H86: without the marker, this log equals an older copy, from when the node held the shard")
+    void discardsAPositionOfAMovedShardAfterARollbackAndAReboot() {
+        convertAndCommit(0, 0);
+        convertLog(1, 11, 0, 3);
         assertThat(witness.getPosition(0).index()).isEqualTo(3);
     }
 
