@@ -13,6 +13,7 @@ A worker compares it before its first read and after its last, and all parts mus
 **Attempts and limits.** The first digest varied, because `ShardRound` returned the states in the order of their arrival.
 Two cases remain undetected, since closing them needs a snapshot id in the log and in peer reads: a later worker's snapshot that has the lost
 one's log index on every shard, and reads of another snapshot between a rollback and a return of the original disks, all within one backup.
+`failsIfTheOriginalDisksReturnAfterReadsOfAnotherSnapshot` is expected to fail.
 
 **Test.** `BackupRollbackTest` has one test for each cause. On three processes, the old command exited with 0 and a part of a
 transaction of 40 items; the new one exits with 1.

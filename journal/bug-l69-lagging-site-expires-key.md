@@ -18,4 +18,5 @@ rewrite the whole table after an upgrade or a restore.
 **Test.** `ItemExpiryTest.keepsAnExpiredIdempotencyItemForTwentyMinutesOfClusterTime` and the four tests after it fail without the fix. The script passes.
 
 **Cost.** Each expired idempotency item takes one more write, and stays for 21 minutes and up to one scan longer. A full disk refuses the stamp, so only
-items that have one are then deleted. An item within 100 bytes of the size limit has no room for it, and never expires.
+items that have one are then deleted. An item within 100 bytes of the size limit has no room for it, and never expires:
+`deletesAnIdempotencyItemNearTheSizeLimit` is expected to fail.

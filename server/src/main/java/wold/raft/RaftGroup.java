@@ -56,7 +56,7 @@ public final class RaftGroup implements Replica {
     /** The leader of {@code term}, unless it is unknown or presumed lost. */
     private int leaderId = NO_NODE;
     /** When the replica last lost a leader. */
-    long leaderLossNanos = Long.MIN_VALUE;
+    private long leaderLossNanos = Long.MIN_VALUE;
 
     private ReplicaState state = ReplicaState.LOADING;
     /** The newest configuration in the log. */
@@ -261,6 +261,10 @@ public final class RaftGroup implements Replica {
 
     public void sendMessage(int targetId, RaftMessage message) {
         loop.sendMessage(targetId, shard, message);
+    }
+
+    long getLeaderLossNanos() {
+        return leaderLossNanos;
     }
 
     private void setLeaderId(int newLeaderId) {

@@ -44,7 +44,7 @@ final class ReplicaStatuses {
                 (waitReason == WaitReason.ELECTION || waitReason == WaitReason.FIRST_COMMIT)
                         && recovery == null
                         && !group.follower.isCatchingUp()
-                        && group.leaderLossNanos > group.loop.nowNanos - MAX_LEADER_CHANGE_NANOS);
+                        && group.getLeaderLossNanos() > group.loop.nowNanos - MAX_LEADER_CHANGE_NANOS);
     }
 
     private static WaitReason getWaitReason(RaftGroup group, @Nullable Leader leader, @Nullable Recovery recovery) {

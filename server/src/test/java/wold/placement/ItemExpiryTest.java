@@ -200,6 +200,24 @@ class ItemExpiryTest {
         assertIdempotencyItemIsRetained();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "L69: the stamp would exceed the limit of an item's size",
+            withExceptions = AssertionError.class)
+    void deletesAnIdempotencyItemNearTheSizeLimit() {
+        createTable("payments", "expires_at");
+        storeItem(Items.encode(Map.of(
+                "id",
+                "order",
+                "idempotency_key",
+                "order",
+                "declined_digest",
+                "d".repeat(409_520),
+                "expires_at",
+                START_SECONDS)));
+        assertIdempotencyItemIsRetained();
+    }
+
     private void assertIdempotencyItemIsRetained() {
         runPassAfter(0);
         runPassAfter(MINUTES.toMillis(20));

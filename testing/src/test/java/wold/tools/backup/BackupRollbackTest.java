@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.node.config.NodeConfig;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
@@ -45,7 +47,7 @@ class BackupRollbackTest extends BackupTestBase {
 
     @AfterEach
     void releaseSnapshot() {
-        Stream.of("renewed", "other", "workers")
+        Stream.of("renewed", "other", "workers", "returned")
                 .forEach(token -> client.callCluster("ReleaseSnapshot", Map.of("ClientRequestToken", token)));
     }
 
@@ -95,12 +97,38 @@ class BackupRollbackTest extends BackupTestBase {
         assertThat(backup.resolve("backup.json")).doesNotExist();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "L67: a read names only the epoch, which another snapshot had in between",
+            withExceptions = AssertionError.class)
+    void failsIfTheOriginalDisksReturnAfterReadsOfAnotherSnapshot() throws IOException {
+        var swapCount = new AtomicInteger();
+        try (var proxy = new InterceptingProxy(client, directory, (operation, _) -> {
+            synchronized (this) {
+                if (operation.equals("ReadSnapshot") && swapCount.compareAndSet(0, 1)) {
+                    rollBackDisks();
+                    client.callCluster("CreateSnapshot", Map.of("ClientRequestToken", "other", "LeaseSeconds", 120));
+                } else if (operation.equals("DescribeSnapshot") && swapCount.compareAndSet(1, 2)) {
+                    rollBackDisks();
+                }
+            }
+            return Optional.empty();
+        })) {
+            runCommand(
+                            "backup --cluster %s --output %s --concurrency 1 --name returned",
+                            proxy.clusterFile, directory.resolve("backup"))
+                    .requireFailure();
+        }
+    }
+
+    /** A second call returns the original disks. */
     private void rollBackDisks() {
         cluster.close();
         try {
             for (ClusterFile.Node node : cluster.getClusterFile().nodes()) {
                 Files.move(getDataDirectory(node), directory.resolve(node.name() + "-lost"));
                 Files.move(directory.resolve(node.name()), getDataDirectory(node));
+                Files.move(directory.resolve(node.name() + "-lost"), directory.resolve(node.name()));
                 Files.delete(
                         NodeConfig.readFile(cluster.getConfigFile(node.name())).getWitnessFile());
             }
