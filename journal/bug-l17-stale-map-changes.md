@@ -85,3 +85,8 @@ The model tester of that fix suspended a node during the outage (`suspended_node
 The bound is now the latest of all readings, so one correct clock suffices. `keepsNewerTableAfterLongNetworkDelayIfTwoSitesClocksLag` failed before.
 
 **Cost.** The same delay applies while any clock of another site is as far ahead as the creator's.
+
+The next model tester sent the request in the first second after a suspension (`resumed_node_deletes_newer_table`). The table's age, in cluster time, already included the suspension,
+and the cached readings did not. `SiteClocks` now also keeps its last ten offsets from cluster time. Two cases of `keepsNewerTableDirectlyAfterTheGatewaysSuspension` failed before.
+
+**Cost.** That delay lasts up to 10 s after a clock's correction.

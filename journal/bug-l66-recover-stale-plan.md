@@ -18,3 +18,6 @@ fail without the fix. On six processes whose disks returned after 13 minutes, th
 26 of 120 items twice. The new command, on the same cluster, started a second wait of 811 s.
 
 **Cost.** 3 s for the second plan. Any restart of a node during the wait starts the 22 minutes again.
+
+**A gap of that fix,** found by its model tester (`recover_switches_to_older_source`). If the accepted source lost its volume during the wait, the new plan restarted the same shards
+from an older replica. The command now also fails if a source's log is older than before. `changesNothingIfOnlyAnOlderReplicaRemainsAfterTheWait` failed without that check, which has no cost.

@@ -1,6 +1,6 @@
 # L73: The Java client recorded an invalid item key as a decline
 
-**Found by** a review, as a lead. A test on real processes confirmed it.
+**Found by** a model tester of clients, as a lead. A test on real processes confirmed it.
 
 **Symptom.** For an item key of the wrong type, `writeTransaction` returned `Declined` and consumed the idempotency key. The manual says that
 invalid requests throw.

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,6 +23,7 @@ import wold.runtime.Generations;
  * The shards that cannot serve without a possible loss of commits, and how to restart each from its longest log.
  *
  * @param emptyShards the shards of {@code orders} of which no entry survives
+ * @param sourceReplicas the replicas with the longest logs, by shard
  * @param erasedReplicas the replicas with entries that {@code orders} erase
  * @param missingNodeIds the nodes that gave no inventory or are still loading, if a shard does not serve. The plan is valid
  *     only if there are none, because they may hold longer logs or continue to serve the old generation
@@ -31,6 +33,7 @@ import wold.runtime.Generations;
 public record ResetPlan(
         List<ResetOrder> orders,
         List<Integer> emptyShards,
+        Map<Integer, Replica> sourceReplicas,
         List<Replica> erasedReplicas,
         Set<Integer> missingNodeIds,
         int metadataShard,
@@ -68,6 +71,7 @@ public record ResetPlan(
         var plan = new ResetPlan(
                 new ArrayList<>(),
                 new ArrayList<>(),
+                new TreeMap<>(),
                 new ArrayList<>(),
                 new TreeSet<>(),
                 votersByShard.size() - 1,
@@ -89,6 +93,9 @@ public record ResetPlan(
         return new ResetPlan(
                 orders.stream().filter(order -> shards.contains(order.shard())).toList(),
                 emptyShards.stream().filter(shards::contains).toList(),
+                sourceReplicas.values().stream()
+                        .filter(replica -> shards.contains(replica.shard()))
+                        .collect(Collectors.toMap(Replica::shard, replica -> replica)),
                 erasedReplicas.stream()
                         .filter(replica -> shards.contains(replica.shard()))
                         .toList(),
@@ -96,6 +103,13 @@ public record ResetPlan(
                 metadataShard,
                 mapReset,
                 tokenWaitMillis);
+    }
+
+    /** Returns whether it restarts a shard from an older log than {@code other} does. */
+    public boolean hasOlderSourceThan(ResetPlan other) {
+        return sourceReplicas.values().stream()
+                .anyMatch(source ->
+                        LOG_ORDER.compare(source, other.sourceReplicas.getOrDefault(source.shard(), source)) < 0);
     }
 
     /** A lost disk has recorded no outcome since the start of the process that runs in its place. */
@@ -161,7 +175,9 @@ public record ResetPlan(
             addInterruptedReset(shard, voters, replicas);
             return;
         }
-        int sourceId = replicas.stream().max(LOG_ORDER).map(Replica::nodeId).orElse(voters.getFirst());
+        Optional<Replica> source = replicas.stream().max(LOG_ORDER);
+        source.ifPresent(replica -> sourceReplicas.put(shard, replica));
+        int sourceId = source.map(Replica::nodeId).orElse(voters.getFirst());
         orders.add(new ResetOrder(shard, generation, sourceId, voters));
         replicas.stream()
                 .filter(replica -> replica.nodeId() != sourceId && replica.lastIndex() > 0)

@@ -204,6 +204,22 @@ class DelayedTableRequestTest {
         assertNewerTableRemains(40, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600})
+    void keepsNewerTableDirectlyAfterTheGatewaysSuspension(int startMillis) {
+        scenario.scheduler.runFor(3 * SECOND + startMillis * Scheduler.MILLISECOND);
+        SimulatedProcess gateway =
+                scenario.cluster.listSite(Scenario.SITE_B).getFirst().getProcess();
+        gateway.suspendFor(60 * SECOND);
+        signRequests(5, null);
+        sendSuccessfulRequest("CreateTable", DEFINITION);
+        scenario.scheduler.runFor(gateway.getRemainingPauseNanos() + 150 * Scheduler.MILLISECOND);
+
+        api.fixedLoop = gateway.loops.getFirst();
+        signRequests(3, null);
+        assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("was not started");
+    }
+
     @Test
     void keepsNewerTableAfterAPauseThatFollowsALossOfPings() {
         assertNewerTableRemainsAfterSuspension(0);

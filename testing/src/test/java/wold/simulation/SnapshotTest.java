@@ -409,6 +409,24 @@ class SnapshotTest {
         }
     }
 
+    /** The two clusters have equal logs, as one cluster can have before and after a rollback, but their own random numbers. */
+    @Test
+    void distinguishesSnapshotsWithEqualTokensAndLogIndexes() {
+        var other = new SnapshotTest();
+        other.commitFirstTransaction();
+        other.scenario
+                .cluster
+                .listLoops()
+                .forEach(loop -> loop.getNodeLoop().getContext().random().nextLong());
+
+        assertThat(createAndDescribeSnapshot()).isNotEqualTo(other.createAndDescribeSnapshot());
+    }
+
+    private SnapshotResult.Described createAndDescribeSnapshot() {
+        assertThat(createSnapshot(TOKEN)).isEqualTo(new SnapshotResult.Created(1));
+        return (SnapshotResult.Described) repeatCall((snapshots, answer) -> snapshots.describeSnapshot(TOKEN, answer));
+    }
+
     private SnapshotResult createSnapshot(Digest token) {
         return repeatCall((snapshots, answer) -> snapshots.createSnapshot(token, LEASE_MILLIS, answer));
     }

@@ -189,7 +189,7 @@ public final class SnapshotApi {
                         Json.writeObject(json -> json.writeBooleanProperty("HasCut", described.hasCut())
                                 .writeBooleanProperty("IsReleased", described.isReleased())
                                 .writeNumberProperty("LeaseSeconds", described.leaseMillis() / 1000)
-                                .writeStringProperty("CutDigest", digestCuts(described.cutIndexes()))));
+                                .writeStringProperty("CutDigest", digestCuts(described.cutNonces()))));
             case SnapshotResult.Released _ -> Response.EMPTY_JSON;
             case Failure.UNAVAILABLE ->
                 ApiError.UNAVAILABLE.toResponse(
@@ -226,10 +226,10 @@ public final class SnapshotApi {
         }
     }
 
-    private static String digestCuts(List<Long> cutIndexes) {
-        return cutIndexes.isEmpty()
+    private static String digestCuts(List<Long> cutNonces) {
+        return cutNonces.isEmpty()
                 ? ""
-                : UUID.nameUUIDFromBytes(cutIndexes.toString().getBytes(StandardCharsets.UTF_8))
+                : UUID.nameUUIDFromBytes(cutNonces.toString().getBytes(StandardCharsets.UTF_8))
                         .toString();
     }
 

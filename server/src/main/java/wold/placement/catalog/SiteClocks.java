@@ -2,10 +2,13 @@ package wold.placement.catalog;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import wold.placement.map.ControlContext;
@@ -22,6 +25,9 @@ public final class SiteClocks {
     private static final long MAX_READING_AGE_NANOS = SECONDS.toNanos(5);
     private static final int POLLED_NODES_PER_SITE = 2;
 
+    /** Within this many poll intervals, a resumed node has new readings. */
+    private static final int MAX_CLUSTER_OFFSET_COUNT = 10;
+
     private record Reading(long wallMillis, long requestNanos) {}
 
     /** From this node's monotonic clock to the wall clocks of the other sites. */
@@ -30,10 +36,16 @@ public final class SiteClocks {
     private final ControlContext context;
     private final Map<String, Reading> readingBySite = new TreeMap<>();
     private final PeerStatus peers;
+    private final LongSupplier clusterMillis;
+
+    /** Recent offsets from cluster time to the latest wall clock. Unlike {@link #offsets}, they remain valid after a suspension. */
+    private final ArrayDeque<Long> clusterOffsetsMillis = new ArrayDeque<>();
+
     private long nextPollNanos;
     private @Nullable Offsets offsets;
 
-    public SiteClocks(ControlContext context, PeerStatus peers) {
+    public SiteClocks(ControlContext context, PeerStatus peers, LongSupplier clusterMillis) {
+        this.clusterMillis = clusterMillis;
         this.peers = peers;
         this.context = context;
         nextPollNanos = context.getNanos();
@@ -46,6 +58,12 @@ public final class SiteClocks {
         }
         nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
         offsets = computeOffsets();
+        if (offsets != null) {
+            clusterOffsetsMillis.addLast(computeMaxWallMillis(offsets) - clusterMillis.getAsLong());
+            if (clusterOffsetsMillis.size() > MAX_CLUSTER_OFFSET_COUNT) {
+                clusterOffsetsMillis.removeFirst();
+            }
+        }
         if (context.self().gatewayOnly()
                 || context.getMap().tables().values().stream().allMatch(table -> table.timeToLiveAttribute() == null)) {
             return;
@@ -120,7 +138,13 @@ public final class SiteClocks {
         return offsets == null
                 ? Long.MAX_VALUE
                 : Math.max(
-                        context.loop().clock().getWallMillis(), context.getNanos() / 1_000_000 + offsets.maxMillis());
+                        computeMaxWallMillis(offsets),
+                        clusterMillis.getAsLong() + Collections.max(clusterOffsetsMillis));
+    }
+
+    private long computeMaxWallMillis(Offsets siteOffsets) {
+        return Math.max(
+                context.loop().clock().getWallMillis(), context.getNanos() / 1_000_000 + siteOffsets.maxMillis());
     }
 
     public void handleRequest(int senderId, WallTimeRequest request) {

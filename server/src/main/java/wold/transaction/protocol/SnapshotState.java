@@ -10,8 +10,9 @@ import wold.runtime.ByteWriter;
  * @param token chosen by the client, so that it can repeat its requests
  * @param epoch the same on every shard, and higher than that of every earlier snapshot; 0 before the first
  * @param phaseIndex the index of the entry that started {@code OPENING}, or from {@code CUT} on, of the cut, for which an earlier abort stands
+ * @param nonce drawn by the shard when it opens the snapshot, since all else can repeat after a rollback; 0 before data format 3
  */
-public record SnapshotState(Digest token, int epoch, Phase phase, long phaseIndex, int leaseMillis) {
+public record SnapshotState(Digest token, int epoch, Phase phase, long phaseIndex, int leaseMillis, long nonce) {
     public static final SnapshotState INITIAL = new SnapshotState(new Digest(0, 0), 0, Phase.RELEASED, 0, 0);
 
     /** A snapshot passes the phases through {@code RELEASED} in order, or leaves any earlier one for {@code ABORTED}. */
@@ -30,25 +31,35 @@ public record SnapshotState(Digest token, int epoch, Phase phase, long phaseInde
         }
     }
 
+    public SnapshotState(Digest token, int epoch, Phase phase, long phaseIndex, int leaseMillis) {
+        this(token, epoch, phase, phaseIndex, leaseMillis, 0);
+    }
+
+    public SnapshotState withNonce(long newNonce) {
+        return new SnapshotState(token, epoch, phase, phaseIndex, leaseMillis, newNonce);
+    }
+
     public boolean isOpen() {
         return !phase.hasReached(Phase.RELEASED);
     }
 
     public SnapshotState withPhase(Phase newPhase, long newPhaseIndex) {
-        return new SnapshotState(token, epoch, newPhase, newPhaseIndex, leaseMillis);
+        return new SnapshotState(token, epoch, newPhase, newPhaseIndex, leaseMillis, nonce);
     }
 
     public void writeTo(ByteWriter writer) {
         writer.writeLong(token.high()).writeLong(token.low()).writeVarint(epoch).writeByte(phase.ordinal());
-        writer.writeVarint(phaseIndex).writeVarint(leaseMillis);
+        writer.writeVarint(phaseIndex).writeVarint(leaseMillis).writeLong(nonce);
     }
 
+    /** The state must be the last content of {@code reader}. */
     public static SnapshotState readFrom(ByteReader reader) {
         return new SnapshotState(
                 new Digest(reader.readLong(), reader.readLong()),
                 reader.readVarint(),
                 reader.readEnum(Phase.values()),
                 reader.readVarlong(),
-                reader.readVarint());
+                reader.readVarint(),
+                reader.getRemaining() == 0 ? 0 : reader.readLong());
     }
 }

@@ -119,7 +119,8 @@ public final class LeaderSnapshot {
     /** Advances as far towards {@code target} as the pending votes allow. Its phase is OPEN or READABLE. */
     public void advancePhase(SnapshotState target) {
         if (target.phase() == Phase.OPEN && !state.isOpen() && target.epoch() > state.epoch()) {
-            appendState(target.withPhase(Phase.OPENING, getNextIndex()));
+            appendState(target.withPhase(Phase.OPENING, getNextIndex())
+                    .withNonce(services.context.random().nextLong()));
         }
         if (target.epoch() != state.epoch() || !target.token().equals(state.token())) {
             return;

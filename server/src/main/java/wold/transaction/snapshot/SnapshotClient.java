@@ -86,15 +86,15 @@ public final class SnapshotClient {
         callAllShards(new SnapshotRequest.Describe(), callback, states -> {
             List<SnapshotState> own =
                     states.stream().filter(state -> state.token().equals(token)).toList();
-            List<Long> cutIndexes = states.stream()
+            List<Long> cutNonces = states.stream()
                     .filter(state -> hasCut(state, token))
-                    .map(SnapshotState::phaseIndex)
+                    .map(SnapshotState::nonce)
                     .toList();
             callback.accept(new SnapshotResult.Described(
-                    !cutIndexes.isEmpty(),
+                    !cutNonces.isEmpty(),
                     own.size() == states.size() && own.stream().allMatch(state -> state.phase() == Phase.RELEASED),
                     own.stream().mapToInt(SnapshotState::leaseMillis).min().orElse(0),
-                    cutIndexes.size() == states.size() ? cutIndexes : List.of()));
+                    cutNonces.size() == states.size() ? cutNonces : List.of()));
         });
     }
 

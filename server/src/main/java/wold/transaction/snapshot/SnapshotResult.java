@@ -15,9 +15,9 @@ public sealed interface SnapshotResult {
      * @param hasCut false if no shard had cut its log for the token when the call started
      * @param isReleased whether it is the latest snapshot of every shard, and each has released it without an abort
      * @param leaseMillis the lease that the snapshot's creator chose, or 0 if there is no such snapshot
-     * @param cutIndexes the log index of each shard's cut, or empty unless every shard has one for the token
+     * @param cutNonces each shard's nonce, or empty unless every shard has a cut for the token
      */
-    record Described(boolean hasCut, boolean isReleased, int leaseMillis, List<Long> cutIndexes)
+    record Described(boolean hasCut, boolean isReleased, int leaseMillis, List<Long> cutNonces)
             implements SnapshotResult {}
 
     record Released() implements SnapshotResult {}

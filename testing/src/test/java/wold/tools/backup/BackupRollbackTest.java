@@ -8,8 +8,10 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,12 +21,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.json.JsonMapper;
 import wold.node.config.NodeConfig;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
 
 /** All disks are replaced by copies from before a backup's snapshot, so the next snapshot has the same epoch. */
 class BackupRollbackTest extends BackupTestBase {
+    private final List<String> snapshotTokens = new CopyOnWriteArrayList<>(List.of("renewed", "other", "workers"));
+
     @BeforeAll
     void createItemsTable() {
         createTable("items");
@@ -47,8 +52,7 @@ class BackupRollbackTest extends BackupTestBase {
 
     @AfterEach
     void releaseSnapshot() {
-        Stream.of("renewed", "other", "workers", "returned")
-                .forEach(token -> client.callCluster("ReleaseSnapshot", Map.of("ClientRequestToken", token)));
+        snapshotTokens.forEach(token -> client.callCluster("ReleaseSnapshot", Map.of("ClientRequestToken", token)));
     }
 
     @Test
@@ -103,19 +107,23 @@ class BackupRollbackTest extends BackupTestBase {
             withExceptions = AssertionError.class)
     void failsIfTheOriginalDisksReturnAfterReadsOfAnotherSnapshot() throws IOException {
         var swapCount = new AtomicInteger();
-        try (var proxy = new InterceptingProxy(client, directory, (operation, _) -> {
+        try (var proxy = new InterceptingProxy(client, directory, (operation, request) -> {
             synchronized (this) {
                 if (operation.equals("ReadSnapshot") && swapCount.compareAndSet(0, 1)) {
                     rollBackDisks();
                     client.callCluster("CreateSnapshot", Map.of("ClientRequestToken", "other", "LeaseSeconds", 120));
                 } else if (operation.equals("DescribeSnapshot") && swapCount.compareAndSet(1, 2)) {
+                    snapshotTokens.add(JsonMapper.shared()
+                            .readTree(request)
+                            .path("ClientRequestToken")
+                            .asString());
                     rollBackDisks();
                 }
             }
             return Optional.empty();
         })) {
             runCommand(
-                            "backup --cluster %s --output %s --concurrency 1 --name returned",
+                            "backup --cluster %s --output %s --concurrency 1",
                             proxy.clusterFile, directory.resolve("backup"))
                     .requireFailure();
         }

@@ -102,7 +102,8 @@ public final class DisasterRecovery {
     /** The operator has not accepted the loss of a disk that was present in {@code previous}. */
     private static void requireNoFurtherLoss(ResetPlan previous, ResetPlan plan) {
         if (!collectShards(previous).containsAll(collectShards(plan))
-                || !Set.copyOf(previous.emptyShards()).containsAll(plan.emptyShards())) {
+                || !Set.copyOf(previous.emptyShards()).containsAll(plan.emptyShards())
+                || plan.hasOlderSourceThan(previous)) {
             throw new CommandException("more replicas were lost during the wait. Nothing was changed. Bring their disks"
                     + " back, or accept the new plan by running the command again");
         }

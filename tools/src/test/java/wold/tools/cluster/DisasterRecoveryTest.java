@@ -272,6 +272,25 @@ class DisasterRecoveryTest {
     }
 
     @Test
+    void changesNothingIfOnlyAnOlderReplicaRemainsAfterTheWait() throws IOException {
+        commitTransactions("orders", "earlier");
+        cluster.killNode("b0");
+        copyTree(directory.resolve("b0/data"), directory.resolve("b0/copy"));
+        cluster.startNode("b0");
+        commitTransactions("orders", "later");
+        cluster.killNode("c0");
+        swapDisks("original", "copy", "b0");
+        swapDisks("original", null, "c0");
+        waitForOutage("c0 cannot prove that every commit survives");
+
+        assertThatThrownBy(() -> runRecoveryWithWaits(() -> {
+                    swapDisks("original", null, "a0");
+                    waitForOutage("a0 cannot prove that every commit survives");
+                }))
+                .hasMessageContaining("more replicas were lost during the wait");
+    }
+
+    @Test
     void readsTheClusterFileAgainAfterTheWait() throws IOException {
         swapDisks("original", null, "a0", "b0");
         waitForOutage("a0 cannot prove that every commit survives");
