@@ -13,3 +13,6 @@ whose data replicas are complete, and a repeated run fails if one waits for a fo
 **Test.** `ClusterFoundingTest.foundsNoShardTwiceAfterAnInterruptionOfTheLastStep` fails without the fix.
 
 **Cost.** One `DescribeReplicas` before each order of the last step. Disks that are erased between the two steps need `cluster recover`.
+
+**A gap of that fix,** found by its model tester (`recover_leaves_founding_pending`). A cluster that `cluster recover` had started could still be founded. That command now records the
+founding before its first order, at the cost of one sync. `ClusterFoundingTest.foundsNothingAfterARecovery` failed before.

@@ -185,6 +185,7 @@ public final class DisasterRecovery {
 
     /** Ends with {@link #finishRecovery}. After an interruption, create and execute a new plan. */
     public void executePlan(ResetPlan plan, List<String> keptKeyIds) {
+        directory.recordFounding();
         plan.orders().stream().mapToInt(ResetOrder::generation).max().ifPresent(directory::recordUsedGeneration);
         findMetadataOrder(plan)
                 .ifPresent(order -> resetShards(List.of(order), plan.mapReset().withKeptKeyIds(keptKeyIds)));

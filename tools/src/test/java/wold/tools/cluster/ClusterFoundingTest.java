@@ -77,6 +77,21 @@ class ClusterFoundingTest {
         }
     }
 
+    @Test
+    void foundsNothingAfterARecovery(@TempDir Path directory) throws InterruptedException {
+        try (LocalCluster cluster = LocalCluster.create(directory, createOptions(1))) {
+            List.of("a0", "b0", "c0").forEach(name -> cluster.launchNode(name, false));
+            LocalClusterTest.waitForStatus(cluster, status -> countUnfoundedMetadataReplicas(status) == 3);
+            var clusterDirectory = new ClusterDirectory(directory);
+            DisasterRecovery.recoverCluster(
+                    clusterDirectory, new DisasterRecovery.Options(true, List.of(), true), Thread::sleep);
+            cluster.waitUntilServing();
+
+            assertThatThrownBy(() -> new ClusterFounding(clusterDirectory).foundCluster(() -> {}))
+                    .hasMessageContaining("has been founded already");
+        }
+    }
+
     private static LocalClusterOptions createOptions(int nodesPerSite) {
         return LocalClusterOptions.DEFAULT
                 .withNodesPerSite(nodesPerSite)
