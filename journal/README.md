@@ -182,6 +182,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L67](bug-l67-backup-across-rollback.md): A backup that ran through a rollback of all disks had partial transactions.
 - [L68](bug-l68-leading-clock-evicts-calls.md): One call from a clock that was ahead erased the record of executed calls.
 - [L72](bug-l72-request-spans-table-deletion.md): A request that spanned a table's deletion showed part of a transaction.
+- [L74](bug-l74-missing-table-still-written.md): A table that was reported as missing could still be written.
 - [L69](bug-l69-lagging-site-expires-key.md): A key applied twice while one site's wall clock lagged and another site was down.
 - [L70](bug-l70-node-of-abandoned-upgrade.md): A node that was added before a rollback brought the abandoned map back.
 - [L71](bug-l71-interrupted-founding.md): An interrupted `cluster found` could found the cluster again.

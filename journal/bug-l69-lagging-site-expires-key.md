@@ -20,3 +20,6 @@ rewrite the whole table after an upgrade or a restore.
 **Cost.** Each expired idempotency item takes one more write, and stays for 21 minutes and up to one scan longer. A full disk refuses the stamp, so only
 items that have one are then deleted. An item within 100 bytes of the size limit has no room for it, and never expires:
 `deletesAnIdempotencyItemNearTheSizeLimit` is expected to fail.
+
+**A bug of that fix,** found by its model tester (`stamp_input_stops_nodes`). If a key attribute had the stamp's name, the update was invalid and each leader exited. The client cannot use such a table,
+so its items now expire like any other, at no cost. `deletesAnItemWhoseSortKeyHasTheNameOfTheStamp` failed before.

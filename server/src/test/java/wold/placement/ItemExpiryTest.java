@@ -13,8 +13,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.item.ConflictMode;
 import wold.item.Items;
 import wold.item.KeySchema;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.KeyAttribute;
+import wold.item.TableDefinition.KeyType;
 import wold.placement.catalog.Catalog;
 import wold.runtime.ClusterClock;
 
@@ -216,6 +220,36 @@ class ItemExpiryTest {
                 "expires_at",
                 START_SECONDS)));
         assertIdempotencyItemIsRetained();
+    }
+
+    @Test
+    void deletesAnItemWhoseSortKeyHasTheNameOfTheStamp() {
+        Catalog catalog = cluster.getHost(1).getCatalog();
+        var table = new TableDefinition(
+                0,
+                "payments",
+                new KeyAttribute("id", KeyType.S),
+                new KeyAttribute("wold_expiry_stamp", KeyType.S),
+                0,
+                false,
+                "expires_at",
+                false,
+                ConflictMode.EXCLUSIVE);
+        cluster.awaitStatus(callback -> catalog.createTable(table, callback));
+        schema = new KeySchema(catalog.getTable("payments"));
+        storeItem(Items.encode(Map.of(
+                "id",
+                "order",
+                "wold_expiry_stamp",
+                "a",
+                "idempotency_key",
+                "order",
+                "payload_digest",
+                "digest",
+                "expires_at",
+                START_SECONDS)));
+        runPassAfter(0);
+        assertThat(listIds()).isEmpty();
     }
 
     private void assertIdempotencyItemIsRetained() {

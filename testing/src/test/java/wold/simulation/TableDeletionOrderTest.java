@@ -53,6 +53,34 @@ class TableDeletionOrderTest {
                         refused -> assertThat(refused.cause()).hasToString("TABLE_DELETED"));
     }
 
+    /** The scenario's client never refreshes its table, like a gateway with an old map. */
+    @Test
+    void reportsNoTableAsMissingThatCanStillBeWritten() {
+        scenario.scheduler.runFor(3_000 * MILLISECOND);
+        SimulatedMachine gateway = scenario.getLeader(REMOTE_SHARD);
+        Runnable deliverCalls = scenario.cluster.network.addFilter((sender, _, type, _) ->
+                sender.equals(gateway) && type == Scenario.CALL ? MessageFilter.DROP : MessageFilter.PASS);
+        var api = new SimulatedApi(scenario.cluster);
+        api.fixedLoop = gateway.getProcess().loops.getFirst();
+        var _ = api.startRequest("DeleteTable", "{'TableName':'deleted'}", 0);
+        scenario.waitUntil(
+                "the table is deleting",
+                () -> api.fixedLoop
+                        .getNodeLoop()
+                        .getCatalog()
+                        .getTable("deleted")
+                        .deleting());
+
+        String errorType = SimulatedApi.getErrorType(api.sendRequest("Scan", "{'TableName':'deleted'}"));
+        scenario.commitWrite(Scenario.SITE_B, scenario.createPlainWrite(deletedKey));
+        assertThat(errorType).isEqualTo("ServiceUnavailable");
+
+        deliverCalls.run();
+        scenario.scheduler.runFor(10_000 * MILLISECOND);
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("Scan", "{'TableName':'deleted'}")))
+                .isEqualTo("ResourceNotFoundException");
+    }
+
     private void delayMessages(int delayedType, int durationMillis) {
         scenario.scheduler.runFor(3_000 * MILLISECOND);
         scenario.scheduler.scheduleTask(

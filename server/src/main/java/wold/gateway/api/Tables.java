@@ -32,15 +32,19 @@ final class Tables {
         return useCount;
     }
 
-    /** Throws {@link ApiError#RESOURCE_NOT_FOUND} unless the cache has the table and it accepts requests. */
+    /** Throws {@link ApiError#RESOURCE_NOT_FOUND} unless the cache has the table, and {@link ApiError#UNAVAILABLE} during its deletion. */
     @SuppressWarnings("ReferenceEquality") // Another instance only costs a new schema.
     KeySchema resolveTable(@Nullable String nameOrArn) {
         TableDefinition table = nameOrArn == null ? null : catalog.getTable(nameOrArn);
         if (table == null) {
             table = catalog.getTable(parseName(nameOrArn));
         }
-        if (table == null || table.deleting()) {
+        if (table == null) {
             throw createNotFoundError(parseName(nameOrArn));
+        }
+        if (table.deleting()) {
+            // Until every shard has dropped the table, a gateway with an older map can still use it.
+            throw new ApiException(ApiError.UNAVAILABLE, "Table " + table.name() + " is being deleted");
         }
         KeySchema schema = schemas.get(table.name());
         if (schema == null || schema.getTable() != table) {

@@ -3,7 +3,9 @@ package wold.placement.catalog;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.item.TableDefinition;
 import wold.item.Value;
@@ -26,8 +28,10 @@ final class IdempotencyRetention {
     private IdempotencyRetention() {}
 
     /** Recognizes the commits and declines of every release of the client. */
-    static boolean isIdempotencyItem(Value item, String expiryAttribute) {
-        return expiryAttribute.equals("expires_at")
+    static boolean isIdempotencyItem(Value item, TableDefinition table) {
+        return Objects.equals(table.timeToLiveAttribute(), "expires_at")
+                && Stream.of(table.partitionKey(), table.sortKey())
+                        .noneMatch(key -> key != null && key.name().equals(STAMP_ATTRIBUTE))
                 && item.findMember("idempotency_key") != null
                 && (item.findMember("payload_digest") != null || item.findMember("declined_digest") != null);
     }

@@ -208,7 +208,7 @@ public final class ItemExpiry {
 
     /** Returns the delete of an expired item, the update that stamps it, or null if it must stay unchanged. */
     private @Nullable WriteAction createAction(Scan scan, Value item, byte[] keyAttributes, Value expiryTime) {
-        if (!IdempotencyRetention.isIdempotencyItem(item, scan.attribute())) {
+        if (!IdempotencyRetention.isIdempotencyItem(item, scan.table())) {
             return WriteAction.createDelete(keyAttributes)
                     .setCondition("#expiry = :scanned")
                     .setNames(Items.encode(Map.of("#expiry", scan.attribute())))
