@@ -221,7 +221,9 @@ class ArrivalStampTest {
     @Test
     void closesConnectionWhoseKernelOutputStalls() throws IOException {
         requestLargeResponse().getInputStream().skipNBytes(1);
-        runTicks(100, 2_000);
+        runTicks(9, 2_000);
+        assertThat(acceptedChannels.getLast().isOpen()).isTrue();
+        runTicks(91, 2_000);
         assertThat(acceptedChannels.getLast().isOpen()).isFalse();
     }
 

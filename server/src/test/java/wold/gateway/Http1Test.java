@@ -262,6 +262,17 @@ class Http1Test {
     }
 
     @Test
+    void drainsDespiteAnIncompleteRequest() throws IOException {
+        assertThat(exchange(formatRequest("Scan", SCAN) + "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"))
+                .endsWith(SCAN_RESULT);
+        server.runOnLoop(server.gateway::startDraining);
+        for (int elapsedSeconds = 0; elapsedSeconds < 25; elapsedSeconds++) {
+            server.advanceClock(Duration.ofSeconds(1));
+        }
+        server.waitUntil(() -> server.gateway.countUnfinishedWork() == 0);
+    }
+
+    @Test
     void servesRequestWhoseUploadBeganBeforeDraining() throws IOException {
         String request = formatRequest("Scan", SCAN);
         int splitIndex = request.length() - 1;
