@@ -300,6 +300,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H88](bug-h88-start-node-wrong-clock.md): `cluster start-node` waited five minutes for a node with a wrong clock.
 - [H91](bug-h91-stalled-response-body.md): The Java client exceeded its deadline with `UrlConnectionHttpClient`.
 - [H92](bug-h92-base-port-after-removal.md): `deploy` shifted the base port after a removal.
+- [H93](bug-h93-concurrent-recoveries.md): Two concurrent recoveries blocked each other.
 
 ### Tests
 

@@ -1,9 +1,11 @@
 package wold.tools.cluster;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -189,6 +191,22 @@ public final class ClusterDirectory {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot sync " + path, exception);
         }
+    }
+
+    /** Excludes other recoveries, whose orders would replace this one's, until the result is closed. */
+    Closeable lockRecovery() throws IOException {
+        var channel =
+                FileChannel.open(path.resolve(".recovery-lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (channel.tryLock() != null) {
+                return channel;
+            }
+        } catch (OverlappingFileLockException _) {
+            // Another thread holds the lock.
+        }
+        channel.close();
+        throw new CommandException(
+                "another `wold cluster recover` is running in " + path + "; wait for it, or stop it");
     }
 
     /** Changes {@code cluster.json} under a lock that excludes other threads and commands. */

@@ -1,6 +1,7 @@
 package wold.tools.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +59,15 @@ public final class DisasterRecovery {
      * or removed, and the lost disks can return, record tokens and be lost again.
      */
     public static int recoverCluster(ClusterDirectory directory, Options options, Sleeper sleeper)
+            throws InterruptedException {
+        try (var _ = options.acceptsDataLoss() ? directory.lockRecovery() : null) {
+            return planAndExecute(directory, options, sleeper);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot lock " + directory.getPath(), exception);
+        }
+    }
+
+    private static int planAndExecute(ClusterDirectory directory, Options options, Sleeper sleeper)
             throws InterruptedException {
         Optional<ResetPlan> previousPlan = Optional.empty();
         while (true) {

@@ -291,6 +291,21 @@ class DisasterRecoveryTest {
     }
 
     @Test
+    void refusesASecondRecoveryWhileTheFirstRuns() throws Exception {
+        swapDisks("original", null, "a0", "b0");
+        waitForOutage("a0 cannot prove that every commit survives");
+
+        assertThatThrownBy(() -> DisasterRecovery.recoverCluster(
+                        new ClusterDirectory(directory), new DisasterRecovery.Options(true, List.of(), false), _ -> {
+                            assertThat(runRecovery("--skip-token-wait")).isOne();
+                            throw new InterruptedException();
+                        }))
+                .isInstanceOf(InterruptedException.class);
+        assertThat(new ClusterDirectory(directory).readUsedGeneration()).isZero();
+        assertThat(runRecovery("--skip-token-wait")).isZero();
+    }
+
+    @Test
     void readsTheClusterFileAgainAfterTheWait() throws IOException {
         swapDisks("original", null, "a0", "b0");
         waitForOutage("a0 cannot prove that every commit survives");
