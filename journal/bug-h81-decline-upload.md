@@ -15,3 +15,8 @@ are omitted from a resend in the second half of the deadline, whatever made the 
 
 **Cost.** After an outage of half the deadline, a repeated `Declined` can lack items of over 16 KB. The first one has them.
 The deadline must leave time for a resend after one request timeout, as the default does.
+
+**Numbers,** found by a model tester of the fixes for H81 and H82 (`numeric_decline_unresolved`). A returned set of 15,000 numbers, 330 KB of JSON, stayed
+`Unresolved` at 1 Mbit/s. The 16 KB threshold was compared with the lower bound of the stored size, which counts a number as 1 byte. It is now compared with
+an estimate of the JSON size, which also covers type tags, Base64, UTF-8 and control characters. The three cases of
+`LargeDeclineTest.omitsItemsWhoseJsonExceedsTheirStoredSize` fail without the fix, and the script passes. The cost above now starts at 16 KB of JSON.

@@ -1,5 +1,7 @@
 package wold.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.SdkBytes;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
 import software.amazon.awssdk.services.dynamodb.model.CancellationReason;
@@ -26,8 +29,14 @@ final class IdempotentWrite {
     private static final Set<String> RETRYABLE_CODES = Set.of("TransactionConflict", "ThrottlingError");
     private static final int MAX_ITEM_BYTES = 400 << 10;
 
-    /** Returned items above this size can be the reason why the upload of a decline fails. */
+    /** Returned items whose JSON exceeds this size can be the reason why the upload of a decline fails. */
     private static final int LARGE_DECLINE_BYTES = 16 << 10;
+
+    /** The two quotes of a JSON string, and the comma or colon after it. */
+    private static final int JSON_STRING_OVERHEAD_BYTES = 3;
+
+    /** The shortest JSON object around a value, such as <code>{"S":}</code>. */
+    private static final int JSON_VALUE_OVERHEAD_BYTES = 6;
 
     /** Only its message distinguishes a key schema mismatch from an update that is invalid for the stored item. */
     private static final List<String> INVALID_KEY_MESSAGE_PREFIXES = List.of(
@@ -120,11 +129,14 @@ final class IdempotentWrite {
         long itemBytes = callerReasons.stream()
                 .mapToLong(reason -> computeMinBytes(reason.item()))
                 .sum();
+        long jsonBytes = callerReasons.stream()
+                .mapToLong(reason -> estimateJsonBytes(reason.item()))
+                .sum();
         var requestCount = new AtomicInteger();
         try {
             return recordDecline(callerReasons, () -> {
                 boolean isLateResend = requestCount.incrementAndGet() > 1 && loop.hasUsedHalfOfDeadline();
-                return itemBytes <= (isLateResend ? LARGE_DECLINE_BYTES : MAX_ITEM_BYTES);
+                return isLateResend ? jsonBytes <= LARGE_DECLINE_BYTES : itemBytes <= MAX_ITEM_BYTES;
             });
         } catch (DynamoDbException e) {
             if (!isInvalidRequest(e) || callerReasons.stream().noneMatch(CancellationReason::hasItem)) {
@@ -178,6 +190,49 @@ final class IdempotentWrite {
             case M -> computeMinBytes(value.m());
             default -> 1;
         };
+    }
+
+    private static long estimateJsonBytes(Map<String, AttributeValue> item) {
+        return item.entrySet().stream()
+                .mapToLong(member -> estimateJsonBytes(member.getKey()) + estimateJsonBytes(member.getValue()))
+                .sum();
+    }
+
+    private static long estimateJsonBytes(AttributeValue value) {
+        long contentBytes = switch (value.type()) {
+            case S -> estimateJsonBytes(value.s());
+            case N -> estimateJsonBytes(value.n());
+            case B -> estimateJsonBytes(value.b());
+            case SS ->
+                value.ss().stream()
+                        .mapToLong(IdempotentWrite::estimateJsonBytes)
+                        .sum();
+            case NS ->
+                value.ns().stream()
+                        .mapToLong(IdempotentWrite::estimateJsonBytes)
+                        .sum();
+            case BS ->
+                value.bs().stream()
+                        .mapToLong(IdempotentWrite::estimateJsonBytes)
+                        .sum();
+            case L ->
+                value.l().stream().mapToLong(IdempotentWrite::estimateJsonBytes).sum();
+            case M -> estimateJsonBytes(value.m());
+            default -> estimateJsonBytes("false");
+        };
+        return JSON_VALUE_OVERHEAD_BYTES + contentBytes;
+    }
+
+    /** The escape sequence of a control character adds up to 5 bytes. */
+    private static long estimateJsonBytes(String text) {
+        long controlCharacterCount =
+                text.chars().filter(character -> character < ' ').count();
+        return 5 * controlCharacterCount + text.getBytes(UTF_8).length + JSON_STRING_OVERHEAD_BYTES;
+    }
+
+    /** Binary values are encoded in Base64. */
+    private static long estimateJsonBytes(SdkBytes bytes) {
+        return bytes.asByteArrayUnsafe().length * 4L / 3 + JSON_STRING_OVERHEAD_BYTES;
     }
 
     /** A proxy's status 413 has no error code. */

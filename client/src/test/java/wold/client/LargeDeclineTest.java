@@ -13,9 +13,13 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -31,6 +35,7 @@ class LargeDeclineTest {
 
     private final List<String> declineBodies = new CopyOnWriteArrayList<>();
     private RetryPolicy policy = new RetryPolicy(1000, 8000, true);
+    private IntFunction<String> encodeReturnedValue = length -> "{\"S\":\"" + "x".repeat(length) + "\"}";
 
     @ParameterizedTest
     @ValueSource(ints = {NO_RESPONSE, 413, 502})
@@ -38,6 +43,22 @@ class LargeDeclineTest {
         Outcome outcome = writeTransaction(1, 100_000, body -> body.length() > MAX_BODY_BYTES ? status : 200);
         assertThat(outcome).isInstanceOf(Outcome.Declined.class);
         assertThat(((Outcome.Declined) outcome).reasons().getFirst().item()).containsKey("returned");
+        assertThat(declineBodies.getLast()).contains("DECLINED").doesNotContain("returned");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        NS | "123456789012345%04d"
+        L  | {"N":"%d"}
+        L  | {"BOOL":true}
+        """)
+    void omitsItemsWhoseJsonExceedsTheirStoredSize(String type, String elementFormat) throws IOException {
+        encodeReturnedValue = elementCount -> IntStream.range(0, elementCount)
+                .mapToObj(elementFormat::formatted)
+                .collect(Collectors.joining(",", "{\"" + type + "\":[", "]}"));
+        assertThat(writeTransaction(1, 7000, body -> body.length() > MAX_BODY_BYTES ? 502 : 200))
+                .isInstanceOf(Outcome.Declined.class);
+        assertThat(declineBodies.getFirst()).contains("returned");
         assertThat(declineBodies.getLast()).contains("DECLINED").doesNotContain("returned");
     }
 
@@ -104,7 +125,7 @@ class LargeDeclineTest {
         if (status == 200 && target.endsWith("TransactWriteItems")) {
             sendResponse(exchange, 400, """
                 {"__type":"TransactionCanceledException","CancellationReasons":[{"Code":"ConditionalCheckFailed",
-                "Item":{"returned":{"L":[{"M":{"text":{"S":"%s"}}}]}}},{"Code":"None"}]}""".formatted("x".repeat(returnedBytes)));
+                "Item":{"returned":{"L":[{"M":{"text":%s}}]}}},{"Code":"None"}]}""".formatted(encodeReturnedValue.apply(returnedBytes)));
         } else if (status != NO_RESPONSE) {
             sendResponse(exchange, status, status == 200 ? "{}" : "<html>proxy error</html>");
         }

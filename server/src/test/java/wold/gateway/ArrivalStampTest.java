@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -228,6 +230,38 @@ class ArrivalStampTest {
     }
 
     @Test
+    @ExpectedToFail("H36: the transfer timeout covers the kernel's output only after the idle timeout")
+    void closesKeepAliveConnectionAtTransferTimeout() throws IOException {
+        Socket socket = openSocket(4096);
+        sendRequest(socket, "Echo", "{" + " ".repeat(30_000) + "}");
+        socket.getInputStream().skipNBytes(1);
+        runTicks(60, 1_000);
+        assertThat(acceptedChannels.getLast().isOpen()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("H82: a stream's timeout runs while its DATA frames wait in the node's output")
+    void keepsStreamWhileClientReadsItsWindow() throws IOException {
+        var client = new BlockingHttp2Client(openSocket(64 << 10), 1_000_000);
+        sendHttp2Echo(client, 1, 1_200_000);
+        // Common clients send a WINDOW_UPDATE after half of the window.
+        client.readData(500_000, () -> runTicks(1, 1_000));
+        client.sendWindowUpdate(1, 500_000);
+        client.readData(1_200_000, () -> runTicks(1, 1_000));
+    }
+
+    @Test
+    @ExpectedToFail("H82: unstreamed responses stop the reads of a connection, which then becomes stale")
+    void servesRequestWhileClientReadsUnstreamedOutput() throws IOException {
+        var client = new BlockingHttp2Client(openSocket(64 << 10), 4 << 20);
+        runOnLoop(() -> acceptedChannels.getLast().config().setOption(ChannelOption.SO_SNDBUF, 64 << 10));
+        sendHttp2Echo(client, 1, 2_000_000);
+        client.readData(1, () -> {});
+        sendHttp2Echo(client, 3, 1_000);
+        client.readData(2_001_000, () -> runTicks(1, 100));
+    }
+
+    @Test
     void keepsIdleConnectionAfterShortPause() throws IOException {
         Socket socket = assertServesNewConnection();
         runTicks(1, 3_000);
@@ -248,11 +282,7 @@ class ArrivalStampTest {
 
     /** The response exceeds the client's receive buffer, but fits into the kernel's send buffer. */
     private Socket requestLargeResponse() throws IOException {
-        var socket = new Socket();
-        sockets.add(socket);
-        socket.setSoTimeout(20_000);
-        socket.setReceiveBufferSize(4096);
-        socket.connect(listener.getChannel().localAddress());
+        Socket socket = openSocket(4096);
         sendRequest(socket, "Echo", "{" + " ".repeat(1_000_000) + "}");
         return socket;
     }
@@ -321,6 +351,26 @@ class ArrivalStampTest {
         return socket;
     }
 
+    private Socket openSocket(int receiveBufferBytes) throws IOException {
+        var socket = new Socket();
+        sockets.add(socket);
+        socket.setSoTimeout(20_000);
+        socket.setReceiveBufferSize(receiveBufferBytes);
+        socket.connect(listener.getChannel().localAddress());
+        return socket;
+    }
+
+    private void sendHttp2Echo(BlockingHttp2Client client, int streamId, int bodyBytes) throws IOException {
+        byte[] body = ("{" + " ".repeat(bodyBytes - 2) + "}").getBytes(UTF_8);
+        String target = SignatureHeaders.TARGET_PREFIX + "Echo";
+        client.sendRequest(streamId, target, signRequest(target, body), body);
+    }
+
+    private RequestSigner.Signature signRequest(String target, byte[] body) {
+        return new RequestSigner(GatewayFixture.ROOT_KEY.id(), GatewayFixture.ROOT_KEY.secret(), GatewayFixture.REGION)
+                .sign(TestServer.HOST, target, body, 0, body.length, fixture.getWallMillis());
+    }
+
     private void sendWrite(Socket socket) throws IOException {
         sendRequest(socket, "PutItem", PUT_BODY);
     }
@@ -328,9 +378,7 @@ class ArrivalStampTest {
     private void sendRequest(Socket socket, String operation, String singleQuotedBody) throws IOException {
         byte[] body = GatewayFixture.encodeJson(singleQuotedBody);
         String target = SignatureHeaders.TARGET_PREFIX + operation;
-        RequestSigner.Signature signature = new RequestSigner(
-                        GatewayFixture.ROOT_KEY.id(), GatewayFixture.ROOT_KEY.secret(), GatewayFixture.REGION)
-                .sign(TestServer.HOST, target, body, 0, body.length, fixture.getWallMillis());
+        RequestSigner.Signature signature = signRequest(target, body);
         String request = String.join(
                 "\r\n",
                 "POST / HTTP/1.1",
