@@ -301,6 +301,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H91](bug-h91-stalled-response-body.md): The Java client exceeded its deadline with `UrlConnectionHttpClient`.
 - [H92](bug-h92-base-port-after-removal.md): `deploy` shifted the base port after a removal.
 - [H93](bug-h93-concurrent-recoveries.md): Two concurrent recoveries blocked each other.
+- [H94](bug-h94-copy-refuses-added-nodes.md): A copy from before the upgrade refuses the nodes that were added since (open).
 
 ### Tests
 

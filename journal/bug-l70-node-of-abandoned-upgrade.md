@@ -26,3 +26,6 @@ after 30 s, can adopt their map and pass it on. `cluster status` and `cluster re
 **Tests.** `UpgradeTest.ignoresTheMapOfANodeThatWasAddedBeforeARollback` and two tests of `TcpNetworkTest` fail without the check. `UpgradeFenceTest` lists the cases.
 
 **Cost.** Two fields in the map and one in the handshake, both of unreleased versions. A node that is upgraded late and reaches no node of its map joins 30 s later.
+
+**A bug of that fix,** found by its model tester (`lost_disks_serve_after_recovery`). A recovery from a node that had missed the upgrade assigned a second id. The lost machines then refused
+that node when they returned, never learned of the recovery, and served. Such a map now gets no id, so that cluster has no fence. `UpgradeIdTest` failed before. See also [H94](bug-h94-copy-refuses-added-nodes.md).

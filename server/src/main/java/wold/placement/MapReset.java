@@ -61,7 +61,8 @@ public record MapReset(
         for (Member member : addedMembers) {
             result = MembershipChanges.addNode(result, member).map();
         }
-        return result.withTopology(assignVoters(result.topology()));
+        return result.withTopology(assignVoters(result.topology()))
+                .withUpgrade(map.upgrade().withRecovery());
     }
 
     private boolean isRemoved(NodeEntry node) {

@@ -53,8 +53,8 @@ final class UpgradeFence implements UpgradeCheck {
             return isAccepted
                     ? null
                     : "nodeId=" + nodeId + " has the cluster map of an earlier release, which lacks nodeId=" + peerId
-                            + ", and waits for a listed node; empty the data directory of nodeId=" + peerId
-                            + " only if it was added before a rollback";
+                            + ", and waits for a listed node; if no upgrade was rolled back, nodeId=" + nodeId
+                            + " has the outdated data directory, and otherwise nodeId=" + peerId;
         }
         if (peerUpgradeId > ownUpgradeId
                 && map.upgrade().isAddedNode(nodeId)

@@ -10,7 +10,7 @@ import wold.routing.Topology;
  * @param maxInheritedNodeId the highest node id before the upgrade
  */
 public record Upgrade(long id, int maxInheritedNodeId) {
-    /** Announced by a node that has no stored map. */
+    /** Announced by a node that has no stored map, or whose map was recovered without an id. Every peer accepts it. */
     public static final long UNKNOWN_ID = 0;
 
     /** The map was written by an earlier release. */
@@ -34,8 +34,13 @@ public record Upgrade(long id, int maxInheritedNodeId) {
         return nodeId > maxInheritedNodeId;
     }
 
-    /** Keeps an id that is already assigned. */
+    /** The lost disks may have an id. Under a second one, their nodes would never learn of the recovery. */
+    public Upgrade withRecovery() {
+        return id == PENDING_ID ? new Upgrade(UNKNOWN_ID, maxInheritedNodeId) : this;
+    }
+
+    /** Replaces only {@link #PENDING_ID}. */
     Upgrade withAssignedId(long wallMillis) {
-        return isAssignedId(id) ? this : new Upgrade(Math.max(wallMillis, FOUNDING_ID + 1), maxInheritedNodeId);
+        return id != PENDING_ID ? this : new Upgrade(Math.max(wallMillis, FOUNDING_ID + 1), maxInheritedNodeId);
     }
 }

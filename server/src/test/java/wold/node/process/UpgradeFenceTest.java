@@ -76,6 +76,15 @@ class UpgradeFenceTest {
     }
 
     @Test
+    @ExpectedToFail("H94: a node on a copy from before the upgrade equals one that was rolled back")
+    void acceptsAReplacementNodeAfterARestoreFromACopyWithoutARollback() {
+        var clock = new ManualClock();
+        var fence = new UpgradeFence(FOUNDER_ID, () -> createMap(Upgrade.PENDING_ID), true, clock);
+        clock.nanos = 100 * UpgradeFence.MEMBER_TIMEOUT_NANOS;
+        assertThat(fence.findConflict(ADDED_ID, 100)).isNull();
+    }
+
+    @Test
     @ExpectedToFail("L70: a rolled-back node equals one that is upgraded late")
     void refusesOtherAddedNodesBeforeTheSecondUpgradeHasAnId() {
         UpgradeFence fence = createFence(ADDED_ID, () -> 100);
