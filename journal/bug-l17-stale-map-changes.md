@@ -90,3 +90,6 @@ The next model tester sent the request in the first second after a suspension (`
 and the cached readings did not. `SiteClocks` now also keeps its last ten offsets from cluster time. Two cases of `keepsNewerTableDirectlyAfterTheGatewaysSuspension` failed before.
 
 **Cost.** That delay lasts up to 10 s after a clock's correction.
+
+**A bug of these fixes,** found by the simulator in 10 of 18,000 seeds. After the loss of a node or site, `DeleteTable` stayed refused for a table with a date that was ahead. The bound now counts
+only the nodes that still answer, and needs only one other site, which removes the first cost above. `SeededSimulationTest` has three of those seeds.

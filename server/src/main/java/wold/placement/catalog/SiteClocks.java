@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -30,8 +31,13 @@ public final class SiteClocks {
 
     private record Reading(long wallMillis, long requestNanos) {}
 
-    /** From this node's monotonic clock to the wall clocks of the other sites. */
-    private record Offsets(long medianMillis, long maxMillis) {}
+    /**
+     * From this node's monotonic clock to the wall clocks of the other sites.
+     *
+     * @param medianMillis of the newest probes from each other site, however old; it needs two sites
+     * @param maxMillis among the nodes that still answer, since the wrong clock of a lost node is never corrected
+     */
+    private record Offsets(OptionalLong medianMillis, long maxMillis) {}
 
     private final ControlContext context;
     private final Map<String, Reading> readingBySite = new TreeMap<>();
@@ -79,7 +85,7 @@ public final class SiteClocks {
         }
     }
 
-    /** Uses the newest probes from each other site, however old, and needs two sites. */
+    /** Returns null without a reading from another site. */
     private @Nullable Offsets computeOffsets() {
         Map<String, List<WallReading>> readingsBySite = new TreeMap<>();
         for (WallReading reading : peers.getWallReadings()) {
@@ -90,17 +96,19 @@ public final class SiteClocks {
                         .add(reading);
             }
         }
+        if (readingsBySite.isEmpty()) {
+            return null;
+        }
         List<long[]> offsetsBySite = readingsBySite.values().stream()
                 .map(SiteClocks::listOffsetsMillis)
                 .toList();
-        return offsetsBySite.size() < 2
-                ? null
-                : new Offsets(
-                        computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast()),
-                        offsetsBySite.stream()
-                                .flatMapToLong(LongStream::of)
-                                .max()
-                                .orElseThrow());
+        long[] recentOffsets = listOffsetsMillis(
+                readingsBySite.values().stream().flatMap(List::stream).toList());
+        return new Offsets(
+                offsetsBySite.size() < 2
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast())),
+                recentOffsets[recentOffsets.length - 1]);
     }
 
     /** Returns the ascending offsets of the readings that are about as new as the newest one. */
@@ -130,7 +138,9 @@ public final class SiteClocks {
 
     /** See {@link Catalog#getOtherSitesWallMillis}. */
     long getOtherSitesWallMillis() {
-        return offsets == null ? 0 : context.getNanos() / 1_000_000 + offsets.medianMillis();
+        return offsets == null || offsets.medianMillis().isEmpty()
+                ? 0
+                : context.getNanos() / 1_000_000 + offsets.medianMillis().getAsLong();
     }
 
     /** See {@link Catalog#getMaxWallMillis}. */
