@@ -7,6 +7,7 @@
 **Cause.** A gateway reported a `DELETING` table as missing before the shards had dropped it. The other gateway had an older map.
 
 **Fix.** Such a request gets status 503 until the name is free. The replay of a token still gets its outcome.
+The model tester of that fix found the same answer from `UpdateTable` and `UpdateTimeToLive`, which now get `ResourceInUseException`.
 
 **Test.** `TableDeletionOrderTest.reportsNoTableAsMissingThatCanStillBeWritten` failed before.
 

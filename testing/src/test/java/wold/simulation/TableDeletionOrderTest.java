@@ -74,6 +74,9 @@ class TableDeletionOrderTest {
         String errorType = SimulatedApi.getErrorType(api.sendRequest("Scan", "{'TableName':'deleted'}"));
         scenario.commitWrite(Scenario.SITE_B, scenario.createPlainWrite(deletedKey));
         assertThat(errorType).isEqualTo("ServiceUnavailable");
+        assertThat(SimulatedApi.getErrorType(
+                        api.sendRequest("UpdateTable", "{'TableName':'deleted','ConflictMode':'PIPELINED'}")))
+                .isEqualTo("ResourceInUseException");
 
         deliverCalls.run();
         scenario.scheduler.runFor(10_000 * MILLISECOND);

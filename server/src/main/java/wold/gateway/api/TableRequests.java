@@ -182,6 +182,11 @@ final class TableRequests {
     }
 
     static void respondWithFailure(Call call, MapStatus status, String name) {
+        TableDefinition table = call.getContext().catalog().getTable(name);
+        if (status == MapStatus.NOT_FOUND && table != null && table.deleting()) {
+            call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse("Table " + name + " is being deleted"));
+            return;
+        }
         call.sendResponse(Failures.describeStatus(
                 status, "Table: " + name, "it has deletion protection. Disable that with UpdateTable first"));
     }
