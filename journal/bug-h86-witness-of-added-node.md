@@ -26,3 +26,5 @@ The script passes, as does `CommitWitnessTest.discardsAPositionOfAMovedShardOnly
 `CommitWitnessTest.discardsAPositionOfAMovedShardAfterARollbackAndAReboot` is expected to fail.
 
 **Cost.** A copy passes that proof if it is restored with its marker and its witness of 0.2.0, and the node had lost that witness and the replica before the upgrade.
+
+**Open too,** found by a model tester of the fix for L70 (`rollback_after_recovery --stopped`). After a rollback to before a recovery, the witnesses refuse the copies as disks from before it. No fix was attempted.

@@ -29,3 +29,5 @@ after 30 s, can adopt their map and pass it on. `cluster status` and `cluster re
 
 **A bug of that fix,** found by its model tester (`lost_disks_serve_after_recovery`). A recovery from a node that had missed the upgrade assigned a second id. The lost machines then refused
 that node when they returned, never learned of the recovery, and served. Such a map now gets no id, so that cluster has no fence. `UpgradeIdTest` failed before. See also [H94](bug-h94-copy-refuses-added-nodes.md).
+The next model tester showed the original loss in such a cluster (`rollback_after_recovery`), which stays open. It needs a recovery during the upgrade, an added node that
+is not emptied, and a rollback. The second id needed only that recovery and the return of the lost machines.

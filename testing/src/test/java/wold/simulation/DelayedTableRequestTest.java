@@ -205,15 +205,18 @@ class DelayedTableRequestTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 300, 600})
-    void keepsNewerTableDirectlyAfterTheGatewaysSuspension(int startMillis) {
+    @CsvSource({"0, 0", "300, 0", "600, 0", "0, 13", "300, 13", "600, 13"})
+    void keepsNewerTableDirectlyAfterTheGatewaysSuspension(int startMillis, int isolationSeconds) {
         scenario.scheduler.runFor(3 * SECOND + startMillis * Scheduler.MILLISECOND);
         SimulatedProcess gateway =
                 scenario.cluster.listSite(Scenario.SITE_B).getFirst().getProcess();
         gateway.suspendFor(60 * SECOND);
         signRequests(5, null);
         sendSuccessfulRequest("CreateTable", DEFINITION);
-        scenario.scheduler.runFor(gateway.getRemainingPauseNanos() + 150 * Scheduler.MILLISECOND);
+        Runnable reconnectSite = isolationSeconds == 0 ? () -> {} : scenario.cluster.isolateSite(Scenario.SITE_B);
+        scenario.scheduler.runFor(gateway.getRemainingPauseNanos() + isolationSeconds * SECOND);
+        reconnectSite.run();
+        scenario.scheduler.runFor(150 * Scheduler.MILLISECOND);
 
         api.fixedLoop = gateway.loops.getFirst();
         signRequests(3, null);

@@ -36,8 +36,9 @@ public final class SiteClocks {
      *
      * @param medianMillis of the newest probes from each other site, however old; it needs two sites
      * @param maxMillis among the nodes that still answer, since the wrong clock of a lost node is never corrected
+     * @param arrivalNanos that of the newest reading
      */
-    private record Offsets(OptionalLong medianMillis, long maxMillis) {}
+    private record Offsets(OptionalLong medianMillis, long maxMillis, long arrivalNanos) {}
 
     private final ControlContext context;
     private final Map<String, Reading> readingBySite = new TreeMap<>();
@@ -63,8 +64,10 @@ public final class SiteClocks {
             return;
         }
         nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+        Offsets previousOffsets = offsets;
         offsets = computeOffsets();
-        if (offsets != null) {
+        // Old readings can precede a suspension, and must not replace the offsets from that time.
+        if (offsets != null && (previousOffsets == null || offsets.arrivalNanos() != previousOffsets.arrivalNanos())) {
             clusterOffsetsMillis.addLast(computeMaxWallMillis(offsets) - clusterMillis.getAsLong());
             if (clusterOffsetsMillis.size() > MAX_CLUSTER_OFFSET_COUNT) {
                 clusterOffsetsMillis.removeFirst();
@@ -102,19 +105,24 @@ public final class SiteClocks {
         List<long[]> offsetsBySite = readingsBySite.values().stream()
                 .map(SiteClocks::listOffsetsMillis)
                 .toList();
-        long[] recentOffsets = listOffsetsMillis(
-                readingsBySite.values().stream().flatMap(List::stream).toList());
+        List<WallReading> readings =
+                readingsBySite.values().stream().flatMap(List::stream).toList();
+        long[] recentOffsets = listOffsetsMillis(readings);
         return new Offsets(
                 offsetsBySite.size() < 2
                         ? OptionalLong.empty()
                         : OptionalLong.of(computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast())),
-                recentOffsets[recentOffsets.length - 1]);
+                recentOffsets[recentOffsets.length - 1],
+                findNewestArrivalNanos(readings));
+    }
+
+    private static long findNewestArrivalNanos(List<WallReading> readings) {
+        return readings.stream().mapToLong(WallReading::arrivalNanos).max().orElseThrow();
     }
 
     /** Returns the ascending offsets of the readings that are about as new as the newest one. */
     private static long[] listOffsetsMillis(List<WallReading> readings) {
-        long newestNanos =
-                readings.stream().mapToLong(WallReading::arrivalNanos).max().orElseThrow();
+        long newestNanos = findNewestArrivalNanos(readings);
         return readings.stream()
                 .filter(reading -> newestNanos - reading.arrivalNanos() <= MAX_READING_AGE_NANOS)
                 .mapToLong(WallReading::offsetMillis)
