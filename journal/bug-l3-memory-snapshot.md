@@ -71,3 +71,4 @@ the vote to the candidate, which had been cut off, and whose log then replaced t
 **Simulator seeds** 2,961,507 and 3,000,542 fail on 99e8153. Within 4 ms of its restore, a process answers with a write that the cluster does not have. Both traces show
 the open case of a crash directly after the snapshot: the process had received the write's entries, and completed their sync only after the restore.
 Seed 3,720,447, one of 40,000 on 9217d95, has the same symptom.
+So has seed 3,962,376, one of 100,000 on f988f51, with a read.
