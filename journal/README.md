@@ -113,197 +113,197 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 
 ### Lost data and wrong answers
 
-- [L1](bug-l1-second-founding.md): Empty founders founded the cluster again.
-- [L2](bug-l2-old-copy.md): An old copy and an empty disk outvote the third site (partly fixed).
-- [L3](bug-l3-memory-snapshot.md): A resumed memory snapshot applies replaced entries or votes (partly fixed).
-- [L4](bug-l4-slewed-clock.md): A slewed clock expired tokens early.
-- [L5](bug-l5-suspended-start.md): A node suspended before its first peer message stamped old requests as new.
-- [L6](bug-l6-repeated-first-attempt.md): A repeated first attempt of a plain write applied twice.
-- [L7](bug-l7-incomplete-table-answers.md): A table answered clients during its restore.
-- [L8](bug-l8-token-wait-wall-clocks.md): Two wall clocks decided whether a resend applied twice after a restore.
-- [L9](bug-l9-backup-reorders-writes.md): A backup had a client's later write without its earlier one.
-- [L10](bug-l10-cancelled-status.md): CANCELLED for a paid transaction, and a token that applied after CANCELLED.
-- [L11](bug-l11-upgrade-replay.md): Outcomes of 0.1.0 replayed differently.
-- [L12](bug-l12-trusted-old-disk.md): `--trust-disk` and `cluster recover` lose data (partly fixed).
-- [L13](bug-l13-estimates.md): Inexact sizes, capacity and expiry (partly fixed).
-- [L14](bug-l14-unexplained-api-case.md): One API case failed once in 15 runs.
-- [L15](bug-l15-stale-stamps.md): Requests that waited in a paused node were stamped as new.
-- [L16](bug-l16-refused-write-applies.md): Writes reported as throttled or unprocessed had applied.
-- [L17](bug-l17-stale-map-changes.md): A DeleteTable that waited in a paused node deleted a newer table.
-- [L18](bug-l18-item-expiry.md): Item expiry deleted live items.
-- [L19](bug-l19-duplicate-id.md): A node with a duplicate id voted.
-- [L20](bug-l20-replaced-disk.md): A disk that a spare machine had replaced voted at once.
-- [L21](bug-l21-foreign-directory.md): Another cluster's data directory was accepted.
-- [L22](bug-l22-joint-quorum.md): Two empty disks outvoted the third site during a move.
-- [L23](bug-l23-recover-discards-disks.md): `cluster recover` discarded intact disks and reused a generation.
-- [L24](bug-l24-schema-overrides-ledger.md): The gateway answered from a table's schema.
-- [L25](bug-l25-false-conflicts.md): Conflicts without an overlapping writer, and false size errors.
-- [L26](bug-l26-valid-requests-refused.md): Valid requests were refused.
-- [L27](bug-l27-key-outcome.md): A paid key was declined, and a declined or cancelled key was charged.
-- [L28](bug-l28-paid-order-refused.md): A paid order was reported as reused, invalid or declined.
-- [L29](bug-l29-ambiguous-id.md): `describe` and `cancel` answered for another transaction.
-- [L30](bug-l30-superseded-restore.md): A superseded restore undid confirmed deletions.
-- [L31](bug-l31-invalid-backup-succeeds.md): A backup succeeded although it was stale or incomplete.
-- [L32](bug-l32-valid-items-break-backups.md): Valid items made a backup or its restore impossible.
-- [L33](bug-l33-stop-through-link.md): `cluster stop` through a symbolic link stopped nothing.
-- [L34](bug-l34-delayed-resend.md): A resend within ten minutes applied twice if the node read it late.
-- [L35](bug-l35-resend-without-id.md): The retry of a client without invocation ids applies a plain write twice.
-- [L36](bug-l36-later-time-to-live-setting.md): A backup had a later expiry setting.
-- [L37](bug-l37-backup-cancels-blind-writes.md): A running backup cancelled valid transactions.
-- [L38](bug-l38-replaced-witness.md): A replaced witness file stopped recording.
-- [L39](bug-l39-transient-device-error.md): A transient device error discarded intact data.
-- [L41](bug-l41-snapshot-epoch-after-recovery.md): A snapshot epoch was reused after `cluster recover`.
-- [L42](bug-l42-forked-invocation-ids.md): Forked workers of the C++ SDK lose confirmed plain writes.
-- [L43](bug-l43-in-progress-after-outcome.md): A finished token was reported as in progress.
-- [L40](bug-l40-truncated-headers.md): The Java client reported an existing item as absent.
-- [L44](bug-l44-cancel-during-restore.md): `transaction cancel` wrote into a table that was being restored.
-- [L45](bug-l45-table-id-reuse.md): After a recovery, a request for a lost table deleted another table's item.
-- [L46](bug-l46-copy-from-before-upgrade.md): A copy from before the upgrade overrode an intact witness and marker.
-- [L47](bug-l47-aborted-snapshot-epoch.md): A snapshot held part of a transaction.
-- [L48](bug-l48-recreated-staging-table.md): A restore published a recreated staging table.
-- [L50](bug-l50-concurrent-table-changes.md): `UpdateTimeToLive` confirmed a change that it had skipped.
-- [L51](bug-l51-write-to-lost-table.md): A write succeeded on a table that a recovery had lost.
-- [L49](bug-l49-lagging-client-clock.md): A Java client with a lagging wall clock applied one key several times.
-- [L52](bug-l52-late-mount.md): A node overwrote a volume that was mounted after its start.
-- [L53](bug-l53-stat-error.md): An I/O error of `stat` made a file count as missing.
-- [L54](bug-l54-delayed-call-outlasts-key.md): A repeated call that was delayed past its key's expiry paid twice.
-- [L55](bug-l55-notice-of-a-refusal.md): An applied write was reported as throttled.
-- [L56](bug-l56-cluster-time-after-restart.md): A request from before a restart of all running nodes looked fresh (partly fixed).
-- [L59](bug-l59-demoted-voter-confirms-read.md): A replaced voter could confirm a deposed leader's read.
-- [L57](bug-l57-first-call-key-expiry.md): A lagging Java client's first key expired before the documented 20 minutes.
-- [L58](bug-l58-binary-bounds-in-message.md): The error for reversed binary `BETWEEN` bounds quoted an array's identity.
-- [L60](bug-l60-recover-before-delayed-resend.md): `cluster recover` did not wait for a delayed resend.
-- [L61](bug-l61-snapshot-epoch-after-rollback.md): After a rollback and a restore, a resend was confirmed although the backup lacked its write.
-- [L62](bug-l62-examples-refuse-paid-order.md): The examples refused an order that their version of 0.1.0 had paid.
-- [L63](bug-l63-lagging-node-repeats-change.md): A lagging node executed a change of a table or key a second time.
-- [L64](bug-l64-restarts-age-tables.md): Quick restarts of all nodes let a delayed request delete a newer table.
-- [L65](bug-l65-conflict-without-writer.md): A conflict without an overlapping writer.
-- [L66](bug-l66-recover-stale-plan.md): `cluster recover` executed a plan from before its wait.
-- [L67](bug-l67-backup-across-rollback.md): A backup that ran through a rollback of all disks had partial transactions.
-- [L68](bug-l68-leading-clock-evicts-calls.md): One call from a clock that was ahead erased the record of executed calls.
-- [L72](bug-l72-request-spans-table-deletion.md): A request that spanned a table's deletion showed part of a transaction.
-- [L74](bug-l74-missing-table-still-written.md): A table that was reported as missing could still be written.
-- [L69](bug-l69-lagging-site-expires-key.md): A key applied twice while one site's wall clock lagged and another site was down.
-- [L70](bug-l70-node-of-abandoned-upgrade.md): A node that was added before a rollback brought the abandoned map back.
-- [L71](bug-l71-interrupted-founding.md): An interrupted `cluster found` could found the cluster again.
-- [L73](bug-l73-invalid-key-declined.md): The Java client recorded an invalid item key as a decline.
+- [L1](bugs/l1-second-founding.md): Empty founders founded the cluster again.
+- [L2](bugs/l2-old-copy.md): An old copy and an empty disk outvote the third site (partly fixed).
+- [L3](bugs/l3-memory-snapshot.md): A resumed memory snapshot applies replaced entries or votes (partly fixed).
+- [L4](bugs/l4-slewed-clock.md): A slewed clock expired tokens early.
+- [L5](bugs/l5-suspended-start.md): A node suspended before its first peer message stamped old requests as new.
+- [L6](bugs/l6-repeated-first-attempt.md): A repeated first attempt of a plain write applied twice.
+- [L7](bugs/l7-incomplete-table-answers.md): A table answered clients during its restore.
+- [L8](bugs/l8-token-wait-wall-clocks.md): Two wall clocks decided whether a resend applied twice after a restore.
+- [L9](bugs/l9-backup-reorders-writes.md): A backup had a client's later write without its earlier one.
+- [L10](bugs/l10-cancelled-status.md): CANCELLED for a paid transaction, and a token that applied after CANCELLED.
+- [L11](bugs/l11-upgrade-replay.md): Outcomes of 0.1.0 replayed differently.
+- [L12](bugs/l12-trusted-old-disk.md): `--trust-disk` and `cluster recover` lose data (partly fixed).
+- [L13](bugs/l13-estimates.md): Inexact sizes, capacity and expiry (partly fixed).
+- [L14](bugs/l14-unexplained-api-case.md): One API case failed once in 15 runs.
+- [L15](bugs/l15-stale-stamps.md): Requests that waited in a paused node were stamped as new.
+- [L16](bugs/l16-refused-write-applies.md): Writes reported as throttled or unprocessed had applied.
+- [L17](bugs/l17-stale-map-changes.md): A DeleteTable that waited in a paused node deleted a newer table.
+- [L18](bugs/l18-item-expiry.md): Item expiry deleted live items.
+- [L19](bugs/l19-duplicate-id.md): A node with a duplicate id voted.
+- [L20](bugs/l20-replaced-disk.md): A disk that a spare machine had replaced voted at once.
+- [L21](bugs/l21-foreign-directory.md): Another cluster's data directory was accepted.
+- [L22](bugs/l22-joint-quorum.md): Two empty disks outvoted the third site during a move.
+- [L23](bugs/l23-recover-discards-disks.md): `cluster recover` discarded intact disks and reused a generation.
+- [L24](bugs/l24-schema-overrides-ledger.md): The gateway answered from a table's schema.
+- [L25](bugs/l25-false-conflicts.md): Conflicts without an overlapping writer, and false size errors.
+- [L26](bugs/l26-valid-requests-refused.md): Valid requests were refused.
+- [L27](bugs/l27-key-outcome.md): A paid key was declined, and a declined or cancelled key was charged.
+- [L28](bugs/l28-paid-order-refused.md): A paid order was reported as reused, invalid or declined.
+- [L29](bugs/l29-ambiguous-id.md): `describe` and `cancel` answered for another transaction.
+- [L30](bugs/l30-superseded-restore.md): A superseded restore undid confirmed deletions.
+- [L31](bugs/l31-invalid-backup-succeeds.md): A backup succeeded although it was stale or incomplete.
+- [L32](bugs/l32-valid-items-break-backups.md): Valid items made a backup or its restore impossible.
+- [L33](bugs/l33-stop-through-link.md): `cluster stop` through a symbolic link stopped nothing.
+- [L34](bugs/l34-delayed-resend.md): A resend within ten minutes applied twice if the node read it late.
+- [L35](bugs/l35-resend-without-id.md): The retry of a client without invocation ids applies a plain write twice.
+- [L36](bugs/l36-later-time-to-live-setting.md): A backup had a later expiry setting.
+- [L37](bugs/l37-backup-cancels-blind-writes.md): A running backup cancelled valid transactions.
+- [L38](bugs/l38-replaced-witness.md): A replaced witness file stopped recording.
+- [L39](bugs/l39-transient-device-error.md): A transient device error discarded intact data.
+- [L41](bugs/l41-snapshot-epoch-after-recovery.md): A snapshot epoch was reused after `cluster recover`.
+- [L42](bugs/l42-forked-invocation-ids.md): Forked workers of the C++ SDK lose confirmed plain writes.
+- [L43](bugs/l43-in-progress-after-outcome.md): A finished token was reported as in progress.
+- [L40](bugs/l40-truncated-headers.md): The Java client reported an existing item as absent.
+- [L44](bugs/l44-cancel-during-restore.md): `transaction cancel` wrote into a table that was being restored.
+- [L45](bugs/l45-table-id-reuse.md): After a recovery, a request for a lost table deleted another table's item.
+- [L46](bugs/l46-copy-from-before-upgrade.md): A copy from before the upgrade overrode an intact witness and marker.
+- [L47](bugs/l47-aborted-snapshot-epoch.md): A snapshot held part of a transaction.
+- [L48](bugs/l48-recreated-staging-table.md): A restore published a recreated staging table.
+- [L50](bugs/l50-concurrent-table-changes.md): `UpdateTimeToLive` confirmed a change that it had skipped.
+- [L51](bugs/l51-write-to-lost-table.md): A write succeeded on a table that a recovery had lost.
+- [L49](bugs/l49-lagging-client-clock.md): A Java client with a lagging wall clock applied one key several times.
+- [L52](bugs/l52-late-mount.md): A node overwrote a volume that was mounted after its start.
+- [L53](bugs/l53-stat-error.md): An I/O error of `stat` made a file count as missing.
+- [L54](bugs/l54-delayed-call-outlasts-key.md): A repeated call that was delayed past its key's expiry paid twice.
+- [L55](bugs/l55-notice-of-a-refusal.md): An applied write was reported as throttled.
+- [L56](bugs/l56-cluster-time-after-restart.md): A request from before a restart of all running nodes looked fresh (partly fixed).
+- [L59](bugs/l59-demoted-voter-confirms-read.md): A replaced voter could confirm a deposed leader's read.
+- [L57](bugs/l57-first-call-key-expiry.md): A lagging Java client's first key expired before the documented 20 minutes.
+- [L58](bugs/l58-binary-bounds-in-message.md): The error for reversed binary `BETWEEN` bounds quoted an array's identity.
+- [L60](bugs/l60-recover-before-delayed-resend.md): `cluster recover` did not wait for a delayed resend.
+- [L61](bugs/l61-snapshot-epoch-after-rollback.md): After a rollback and a restore, a resend was confirmed although the backup lacked its write.
+- [L62](bugs/l62-examples-refuse-paid-order.md): The examples refused an order that their version of 0.1.0 had paid.
+- [L63](bugs/l63-lagging-node-repeats-change.md): A lagging node executed a change of a table or key a second time.
+- [L64](bugs/l64-restarts-age-tables.md): Quick restarts of all nodes let a delayed request delete a newer table.
+- [L65](bugs/l65-conflict-without-writer.md): A conflict without an overlapping writer.
+- [L66](bugs/l66-recover-stale-plan.md): `cluster recover` executed a plan from before its wait.
+- [L67](bugs/l67-backup-across-rollback.md): A backup that ran through a rollback of all disks had partial transactions.
+- [L68](bugs/l68-leading-clock-evicts-calls.md): One call from a clock that was ahead erased the record of executed calls.
+- [L72](bugs/l72-request-spans-table-deletion.md): A request that spanned a table's deletion showed part of a transaction.
+- [L74](bugs/l74-missing-table-still-written.md): A table that was reported as missing could still be written.
+- [L69](bugs/l69-lagging-site-expires-key.md): A key applied twice while one site's wall clock lagged and another site was down.
+- [L70](bugs/l70-node-of-abandoned-upgrade.md): A node that was added before a rollback brought the abandoned map back.
+- [L71](bugs/l71-interrupted-founding.md): An interrupted `cluster found` could found the cluster again.
+- [L73](bugs/l73-invalid-key-declined.md): The Java client recorded an invalid item key as a decline.
 
 ### Security
 
-- [X1](bug-x1-admin-reads-items.md): An admin key read items through snapshots.
-- [X2](bug-x2-removed-node.md): A removed node received new secrets.
-- [X2](bug-x2-revoked-keys.md): A revoked key wrote through a resumed node.
-- [X3](bug-x3-first-key-on-empty-disk.md): A node with an empty disk or an old map accepted the revoked first key.
-- [X4](bug-x4-reset-without-proof.md): One ResetShards stopped healthy shards.
-- [X5](bug-x5-revoked-key-changes-map.md): A revoked key's waiting request created a permanent key.
-- [X6](bug-x6-proxy-certificate.md): A load balancer's certificate was accepted as a peer's.
-- [X7](bug-x7-audit-log.md): The audit log named the wrong table or omitted requests, and `key add` created two keys.
-- [X8](bug-x8-backup-permissions.md): Other local users could read a backup.
-- [X8](bug-x8-marker-owner.md): Another local user could end a node through its marker.
-- [X9](bug-x9-edited-secret.md): An edited `secret_access_key` was ignored.
-- [X10](bug-x10-expired-authority.md): A node starts with an expired authority.
-- [X11](bug-x11-haproxy-host-name.md): The HAProxy example checks no host name.
-- [X12](bug-x12-device-error-selects-old-map.md): A device error at a start selected an older cluster map.
-- [X13](bug-x13-revoked-key-resets-shards.md): A revoked key could reset shards (partly fixed).
-- [X15](bug-x15-removed-node-joins.md): A node that was removed before it joined could join later.
-- [X16](bug-x16-key-revoked-before-upgrade.md): A key that 0.2.0 had revoked worked after the upgrade.
-- [X17](bug-x17-admin-reads-item-keys.md): An admin key read the item keys of recent transactions.
+- [X1](bugs/x1-admin-reads-items.md): An admin key read items through snapshots.
+- [X2](bugs/x2-removed-node.md): A removed node received new secrets.
+- [X2](bugs/x2-revoked-keys.md): A revoked key wrote through a resumed node.
+- [X3](bugs/x3-first-key-on-empty-disk.md): A node with an empty disk or an old map accepted the revoked first key.
+- [X4](bugs/x4-reset-without-proof.md): One ResetShards stopped healthy shards.
+- [X5](bugs/x5-revoked-key-changes-map.md): A revoked key's waiting request created a permanent key.
+- [X6](bugs/x6-proxy-certificate.md): A load balancer's certificate was accepted as a peer's.
+- [X7](bugs/x7-audit-log.md): The audit log named the wrong table or omitted requests, and `key add` created two keys.
+- [X8](bugs/x8-backup-permissions.md): Other local users could read a backup.
+- [X8](bugs/x8-marker-owner.md): Another local user could end a node through its marker.
+- [X9](bugs/x9-edited-secret.md): An edited `secret_access_key` was ignored.
+- [X10](bugs/x10-expired-authority.md): A node starts with an expired authority.
+- [X11](bugs/x11-haproxy-host-name.md): The HAProxy example checks no host name.
+- [X12](bugs/x12-device-error-selects-old-map.md): A device error at a start selected an older cluster map.
+- [X13](bugs/x13-revoked-key-resets-shards.md): A revoked key could reset shards (partly fixed).
+- [X15](bugs/x15-removed-node-joins.md): A node that was removed before it joined could join later.
+- [X16](bugs/x16-key-revoked-before-upgrade.md): A key that 0.2.0 had revoked worked after the upgrade.
+- [X17](bugs/x17-admin-reads-item-keys.md): An admin key read the item keys of recent transactions.
 
 ### Hangs, refusals and delays
 
-- [H1](bug-h1-restart-under-load.md): No recovery after a restart of all nodes under load.
-- [H2](bug-h2-overload-with-large-items.md): Goodput falls under overload with 2 KB items.
-- [H3](bug-h3-errors-at-a-return.md): A returning node causes errors.
-- [H4](bug-h4-slow-prepare.md): A slow Prepare never ended its token.
-- [H5](bug-h5-reboot-during-site-outage.md): A reboot or suspension during a site outage stops shards.
-- [H6](bug-h6-unsigned-requests-end-node.md): Unsigned HTTP/2 requests ended a node.
-- [H7](bug-h7-unbounded-iteration.md): An iteration's work had no bound.
-- [H8](bug-h8-reads-starve.md): Reads starved when leaders were in two sites.
-- [H9](bug-h9-absent-founder.md): An absent founder left shards down and items pending.
-- [H10](bug-h10-starved-node.md): One starved node collapses goodput.
-- [H11](bug-h11-slow-first-failover.md): Transactions take 10 to 21 s in a run's first fault.
-- [H12](bug-h12-conflict-chain.md): A key with many conflicts could not be resolved.
-- [H13](bug-h13-log-exceeds-heap.md): The log exceeded the heap, at a start or during a catch-up.
-- [H14](bug-h14-client-failover.md): No failover or retry where it was promised.
-- [H15](bug-h15-restore-cannot-resume.md): An interrupted restore could not resume.
-- [H16](bug-h16-backup-hangs-or-fails.md): A backup hung or failed.
-- [H17](bug-h17-upgrade-after-rollback.md): A rollback, or the upgrade after it, served no shard.
-- [H18](bug-h18-commands-fail.md): Three commands failed.
-- [H19](bug-h19-busy-partition-reads.md): Pages of a busy partition starved, and a Scan never ended.
-- [H20](bug-h20-json-expansion.md): Limits counted stored bytes, not JSON.
-- [H21](bug-h21-uncounted-request-memory.md): Valid requests exhausted the heap.
-- [H22](bug-h22-large-snapshot-row.md): A snapshot with over 64 MiB of pending votes stopped each leader.
-- [H23](bug-h23-full-disks.md): A disk filled and never recovered, and two full sites stopped reads (partly fixed).
-- [H24](bug-h24-deleted-tables-and-rows.md): Deleted tables stalled checkpoints, and deleted rows stalled reads.
-- [H25](bug-h25-hung-reads-and-stderr.md): A hung disk read or a blocked standard error caused no failover.
-- [H26](bug-h26-readiness.md): `/ready` and the majority check were wrong.
-- [H27](bug-h27-ledger-per-loop.md): One hot item filled a loop's ledger.
-- [H28](bug-h28-retry-hints-and-pipelined-writers.md): Retry hints of minutes, and starving writers of pipelined items.
-- [H29](bug-h29-descriptors-directories-library.md): Exhausted descriptors, unsynced directories and a leaked library.
-- [H30](bug-h30-reconnection.md): Nodes never reconnected.
-- [H31](bug-h31-failed-link.md): One failed link inside the leader site stopped most transactions.
-- [H32](bug-h32-move-waits-for-other-site.md): With five replicas, `remove-node` waited for another site.
-- [H33](bug-h33-sighup.md): SIGHUP ended a node with status 0.
-- [H34](bug-h34-start-ends-conversion.md): `cluster start` ends a long conversion.
-- [H35](bug-h35-noexec-temporary-directory.md): A `noexec` temporary directory prevents a start.
-- [H36](bug-h36-slow-reader.md): A slow reader loses its response.
-- [H37](bug-h37-trust-disk-ignored.md): The first `--trust-disk` after a start on an empty directory had no effect.
-- [H38](bug-h38-recover-needs-removed-node.md): `cluster recover` needed a removed node.
-- [H39](bug-h39-unreadable-cluster-id.md): An unreadable `cluster-id` file prevented a start.
-- [H40](bug-h40-leaders-do-not-return.md): Leaders do not return while messages are reordered.
-- [H41](bug-h41-log-offsets-overflow.md): The offsets of a replayed log overflowed at 2 GiB.
-- [H42](bug-h42-late-open-file-check.md): A refused start had already upgraded the data directory.
-- [H43](bug-h43-swapped-marker.md): Swapping invalidated the marker.
-- [H44](bug-h44-trust-disk-under-systemd.md): The systemd unit had no way to pass `--trust-disk` once.
-- [H45](bug-h45-large-outcome-copies.md): Copies of one large outcome exhausted the heap.
-- [H46](bug-h46-full-ledger-under-failovers.md): A full ledger did not drain under failovers.
-- [H47](bug-h47-late-lease-renewal.md): A backup renewed its lease only after DescribeSnapshot.
-- [H48](bug-h48-lost-configuration.md): A recovery waited for a configuration that no disk held.
-- [H50](bug-h50-idle-nodes-lack-cluster-time.md): Idle gateways never became ready after `cluster found`.
-- [H51](bug-h51-replies-take-no-detour.md): Replies took no detour.
-- [H52](bug-h52-cut-off-follower.md): One failed link between two leaders stopped most transactions.
-- [H53](bug-h53-scan-with-many-shards.md): A Scan of a small table times out with 65,534 shards (partly fixed).
-- [H49](bug-h49-broadcast-burst.md): A burst of table changes exhausted the heap.
-- [H54](bug-h54-budget-stays-charged.md): A memory budget stays charged.
-- [H55](bug-h55-catch-up-on-a-slow-link.md): A snapshot never completed on a slow link (partly fixed).
-- [H56](bug-h56-obsolete-disk-epochs.md): A disk from before a recovery stopped the recovered shards.
-- [H57](bug-h57-unfinished-recovery.md): `cluster recover` reported success before it had finished.
-- [H59](bug-h59-forgotten-deletions.md): A full follower never got the deletions that would have freed its disk.
-- [H65](bug-h65-full-follower-keeps-outcomes.md): A full follower never freed expired outcomes.
-- [H66](bug-h66-ledger-index-keeps-peak-size.md): A ledger's index kept its peak size.
-- [H67](bug-h67-snapshots-copy-write-buffers.md): Snapshots copied write buffers to the heap without a limit.
-- [H68](bug-h68-full-marker-directory.md): A full marker directory stopped a start with `InternalError`.
-- [H69](bug-h69-deleted-large-items.md): Deleting large items freed no space beside small items.
-- [H58](bug-h58-small-details-exceed-outcome-budget.md): Cancellations with many small items ignored the outcome budget.
-- [H60](bug-h60-ready-before-catch-up.md): `/ready` was 200 on a node that lacked most of its log.
-- [H61](bug-h61-status-without-quorum.md): `cluster status` said that every shard served while every read failed.
-- [H62](bug-h62-certificates-expire-together.md): After hosts were replaced site by site, all certificates expired on one day.
-- [H63](bug-h63-status-after-removal.md): `cluster status` reported a removed node as degraded.
-- [H64](bug-h64-read-overrides.md): `WoldClient.getItem` discarded a request's override configuration.
-- [H70](bug-h70-liveness-check-conflicts.md): The simulator's last writes conflicted with each other.
-- [H71](bug-h71-attempt-throttles-itself.md): A transaction was throttled by its own memory, at every resend.
-- [H72](bug-h72-transfer-loses-answers.md): A planned transfer answered applied writes with status 500.
-- [H73](bug-h73-unchanged-updates.md): Table updates that change nothing starved other changes of the map (partly fixed).
-- [H74](bug-h74-port-collision.md): Two temporary clusters could get the same port.
-- [H75](bug-h75-replay-without-outcome.md): A gateway ignored the leader's answer to the replay of a token whose table was deleted.
-- [H76](bug-h76-recover-under-writes.md): `cluster recover` failed while clients kept writing.
-- [H77](bug-h77-large-decline.md): A decline whose returned items exceeded one request never got an outcome.
-- [H78](bug-h78-drain-truncates-responses.md): SIGTERM truncated responses that were still being sent.
-- [H80](bug-h80-drain-drops-uploads.md): SIGTERM dropped requests that were still being uploaded.
-- [H81](bug-h81-decline-upload.md): A large decline stayed `Unresolved` on a slow link or behind a proxy.
-- [H82](bug-h82-slow-http2-reader.md): A healthy node reset the HTTP/2 connection of a slow reader.
-- [H83](bug-h83-signed-authority.md): The JavaScript SDK could make no call over HTTP/2.
-- [H87](bug-h87-leader-change-fails-readiness.md): A leader change failed `/ready` on all nodes.
-- [H84](bug-h84-recover-stale-cluster-file.md): `cluster recover` ignored nodes that were added or removed during its wait.
-- [H85](bug-h85-commands-stop-at-wrong-clock.md): One node with a wrong clock made the operator's commands fail.
-- [H86](bug-h86-witness-of-added-node.md): The witnesses of added nodes stopped the upgrade after a rollback.
-- [H88](bug-h88-start-node-wrong-clock.md): `cluster start-node` waited five minutes for a node with a wrong clock.
-- [H91](bug-h91-stalled-response-body.md): The Java client exceeded its deadline with `UrlConnectionHttpClient`.
-- [H92](bug-h92-base-port-after-removal.md): `deploy` shifted the base port after a removal.
-- [H93](bug-h93-concurrent-recoveries.md): Two concurrent recoveries blocked each other.
-- [H94](bug-h94-copy-refuses-added-nodes.md): A copy from before the upgrade refuses the nodes that were added since (open).
+- [H1](bugs/h1-restart-under-load.md): No recovery after a restart of all nodes under load.
+- [H2](bugs/h2-overload-with-large-items.md): Goodput falls under overload with 2 KB items.
+- [H3](bugs/h3-errors-at-a-return.md): A returning node causes errors.
+- [H4](bugs/h4-slow-prepare.md): A slow Prepare never ended its token.
+- [H5](bugs/h5-reboot-during-site-outage.md): A reboot or suspension during a site outage stops shards.
+- [H6](bugs/h6-unsigned-requests-end-node.md): Unsigned HTTP/2 requests ended a node.
+- [H7](bugs/h7-unbounded-iteration.md): An iteration's work had no bound.
+- [H8](bugs/h8-reads-starve.md): Reads starved when leaders were in two sites.
+- [H9](bugs/h9-absent-founder.md): An absent founder left shards down and items pending.
+- [H10](bugs/h10-starved-node.md): One starved node collapses goodput.
+- [H11](bugs/h11-slow-first-failover.md): Transactions take 10 to 21 s in a run's first fault.
+- [H12](bugs/h12-conflict-chain.md): A key with many conflicts could not be resolved.
+- [H13](bugs/h13-log-exceeds-heap.md): The log exceeded the heap, at a start or during a catch-up.
+- [H14](bugs/h14-client-failover.md): No failover or retry where it was promised.
+- [H15](bugs/h15-restore-cannot-resume.md): An interrupted restore could not resume.
+- [H16](bugs/h16-backup-hangs-or-fails.md): A backup hung or failed.
+- [H17](bugs/h17-upgrade-after-rollback.md): A rollback, or the upgrade after it, served no shard.
+- [H18](bugs/h18-commands-fail.md): Three commands failed.
+- [H19](bugs/h19-busy-partition-reads.md): Pages of a busy partition starved, and a Scan never ended.
+- [H20](bugs/h20-json-expansion.md): Limits counted stored bytes, not JSON.
+- [H21](bugs/h21-uncounted-request-memory.md): Valid requests exhausted the heap.
+- [H22](bugs/h22-large-snapshot-row.md): A snapshot with over 64 MiB of pending votes stopped each leader.
+- [H23](bugs/h23-full-disks.md): A disk filled and never recovered, and two full sites stopped reads (partly fixed).
+- [H24](bugs/h24-deleted-tables-and-rows.md): Deleted tables stalled checkpoints, and deleted rows stalled reads.
+- [H25](bugs/h25-hung-reads-and-stderr.md): A hung disk read or a blocked standard error caused no failover.
+- [H26](bugs/h26-readiness.md): `/ready` and the majority check were wrong.
+- [H27](bugs/h27-ledger-per-loop.md): One hot item filled a loop's ledger.
+- [H28](bugs/h28-retry-hints-and-pipelined-writers.md): Retry hints of minutes, and starving writers of pipelined items.
+- [H29](bugs/h29-descriptors-directories-library.md): Exhausted descriptors, unsynced directories and a leaked library.
+- [H30](bugs/h30-reconnection.md): Nodes never reconnected.
+- [H31](bugs/h31-failed-link.md): One failed link inside the leader site stopped most transactions.
+- [H32](bugs/h32-move-waits-for-other-site.md): With five replicas, `remove-node` waited for another site.
+- [H33](bugs/h33-sighup.md): SIGHUP ended a node with status 0.
+- [H34](bugs/h34-start-ends-conversion.md): `cluster start` ends a long conversion.
+- [H35](bugs/h35-noexec-temporary-directory.md): A `noexec` temporary directory prevents a start.
+- [H36](bugs/h36-slow-reader.md): A slow reader loses its response.
+- [H37](bugs/h37-trust-disk-ignored.md): The first `--trust-disk` after a start on an empty directory had no effect.
+- [H38](bugs/h38-recover-needs-removed-node.md): `cluster recover` needed a removed node.
+- [H39](bugs/h39-unreadable-cluster-id.md): An unreadable `cluster-id` file prevented a start.
+- [H40](bugs/h40-leaders-do-not-return.md): Leaders do not return while messages are reordered.
+- [H41](bugs/h41-log-offsets-overflow.md): The offsets of a replayed log overflowed at 2 GiB.
+- [H42](bugs/h42-late-open-file-check.md): A refused start had already upgraded the data directory.
+- [H43](bugs/h43-swapped-marker.md): Swapping invalidated the marker.
+- [H44](bugs/h44-trust-disk-under-systemd.md): The systemd unit had no way to pass `--trust-disk` once.
+- [H45](bugs/h45-large-outcome-copies.md): Copies of one large outcome exhausted the heap.
+- [H46](bugs/h46-full-ledger-under-failovers.md): A full ledger did not drain under failovers.
+- [H47](bugs/h47-late-lease-renewal.md): A backup renewed its lease only after DescribeSnapshot.
+- [H48](bugs/h48-lost-configuration.md): A recovery waited for a configuration that no disk held.
+- [H50](bugs/h50-idle-nodes-lack-cluster-time.md): Idle gateways never became ready after `cluster found`.
+- [H51](bugs/h51-replies-take-no-detour.md): Replies took no detour.
+- [H52](bugs/h52-cut-off-follower.md): One failed link between two leaders stopped most transactions.
+- [H53](bugs/h53-scan-with-many-shards.md): A Scan of a small table times out with 65,534 shards (partly fixed).
+- [H49](bugs/h49-broadcast-burst.md): A burst of table changes exhausted the heap.
+- [H54](bugs/h54-budget-stays-charged.md): A memory budget stays charged.
+- [H55](bugs/h55-catch-up-on-a-slow-link.md): A snapshot never completed on a slow link (partly fixed).
+- [H56](bugs/h56-obsolete-disk-epochs.md): A disk from before a recovery stopped the recovered shards.
+- [H57](bugs/h57-unfinished-recovery.md): `cluster recover` reported success before it had finished.
+- [H59](bugs/h59-forgotten-deletions.md): A full follower never got the deletions that would have freed its disk.
+- [H65](bugs/h65-full-follower-keeps-outcomes.md): A full follower never freed expired outcomes.
+- [H66](bugs/h66-ledger-index-keeps-peak-size.md): A ledger's index kept its peak size.
+- [H67](bugs/h67-snapshots-copy-write-buffers.md): Snapshots copied write buffers to the heap without a limit.
+- [H68](bugs/h68-full-marker-directory.md): A full marker directory stopped a start with `InternalError`.
+- [H69](bugs/h69-deleted-large-items.md): Deleting large items freed no space beside small items.
+- [H58](bugs/h58-small-details-exceed-outcome-budget.md): Cancellations with many small items ignored the outcome budget.
+- [H60](bugs/h60-ready-before-catch-up.md): `/ready` was 200 on a node that lacked most of its log.
+- [H61](bugs/h61-status-without-quorum.md): `cluster status` said that every shard served while every read failed.
+- [H62](bugs/h62-certificates-expire-together.md): After hosts were replaced site by site, all certificates expired on one day.
+- [H63](bugs/h63-status-after-removal.md): `cluster status` reported a removed node as degraded.
+- [H64](bugs/h64-read-overrides.md): `WoldClient.getItem` discarded a request's override configuration.
+- [H70](bugs/h70-liveness-check-conflicts.md): The simulator's last writes conflicted with each other.
+- [H71](bugs/h71-attempt-throttles-itself.md): A transaction was throttled by its own memory, at every resend.
+- [H72](bugs/h72-transfer-loses-answers.md): A planned transfer answered applied writes with status 500.
+- [H73](bugs/h73-unchanged-updates.md): Table updates that change nothing starved other changes of the map (partly fixed).
+- [H74](bugs/h74-port-collision.md): Two temporary clusters could get the same port.
+- [H75](bugs/h75-replay-without-outcome.md): A gateway ignored the leader's answer to the replay of a token whose table was deleted.
+- [H76](bugs/h76-recover-under-writes.md): `cluster recover` failed while clients kept writing.
+- [H77](bugs/h77-large-decline.md): A decline whose returned items exceeded one request never got an outcome.
+- [H78](bugs/h78-drain-truncates-responses.md): SIGTERM truncated responses that were still being sent.
+- [H80](bugs/h80-drain-drops-uploads.md): SIGTERM dropped requests that were still being uploaded.
+- [H81](bugs/h81-decline-upload.md): A large decline stayed `Unresolved` on a slow link or behind a proxy.
+- [H82](bugs/h82-slow-http2-reader.md): A healthy node reset the HTTP/2 connection of a slow reader.
+- [H83](bugs/h83-signed-authority.md): The JavaScript SDK could make no call over HTTP/2.
+- [H87](bugs/h87-leader-change-fails-readiness.md): A leader change failed `/ready` on all nodes.
+- [H84](bugs/h84-recover-stale-cluster-file.md): `cluster recover` ignored nodes that were added or removed during its wait.
+- [H85](bugs/h85-commands-stop-at-wrong-clock.md): One node with a wrong clock made the operator's commands fail.
+- [H86](bugs/h86-witness-of-added-node.md): The witnesses of added nodes stopped the upgrade after a rollback.
+- [H88](bugs/h88-start-node-wrong-clock.md): `cluster start-node` waited five minutes for a node with a wrong clock.
+- [H91](bugs/h91-stalled-response-body.md): The Java client exceeded its deadline with `UrlConnectionHttpClient`.
+- [H92](bugs/h92-base-port-after-removal.md): `deploy` shifted the base port after a removal.
+- [H93](bugs/h93-concurrent-recoveries.md): Two concurrent recoveries blocked each other.
+- [H94](bugs/h94-copy-refuses-added-nodes.md): A copy from before the upgrade refuses the nodes that were added since (open).
 
 ### Tests
 
-- [T3 to T8](bug-t3-t8-loosened-fault-tests.md): Fault tests that had been loosened.
-- [T6](bug-t6-catch-up-timeouts.md): A catch-up after a memory snapshot never ended, or was paced while commits waited.
+- [T3 to T8](bugs/t3-t8-loosened-fault-tests.md): Fault tests that had been loosened.
+- [T6](bugs/t6-catch-up-timeouts.md): A catch-up after a memory snapshot never ended, or was paced while commits waited.

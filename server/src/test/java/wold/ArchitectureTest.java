@@ -21,19 +21,23 @@ class ArchitectureTest {
             List.of("node"),
             List.of("gateway"),
             List.of("placement"),
+            List.of("catalog"),
+            List.of("metadata"),
             List.of("transaction"),
             List.of("ledger"),
             List.of("expression", "load", "routing", "raft", "storage", "transport"),
             List.of("item"),
-            List.of("runtime"));
+            List.of("runtime"),
+            List.of("time"),
+            List.of("codec"));
 
     /** Denotes the parent package in a list of sub-packages. */
     private static final String ROOT = "";
 
     /** The classes that the simulator runs: these packages, and these classes of {@code wold.node}. */
     private static final String SANS_IO_NAMES =
-            "wold\\.(placement|transaction|ledger|expression|load|routing|raft|storage"
-                    + "|transport|item|runtime)\\..*|wold\\.node\\.Node(Loop|Identity|Settings|Environment|Status)?(\\$.*)?";
+            "wold\\.(placement|catalog|metadata|transaction|ledger|expression|load|routing|raft|storage"
+                    + "|transport|item|runtime|time|codec)\\..*|wold\\.node\\.Node(Loop|Identity|Settings|Environment|Status)?(\\$.*)?";
 
     /** The production implementations of the interfaces in {@code wold.runtime}. */
     private static final String ADAPTER_NAMES =
@@ -79,7 +83,10 @@ class ArchitectureTest {
     /** The roles reach those above them only through the transitions of {@code RaftGroup}. */
     @Test
     void raftPackagesImportOnlyFromThoseBelow() {
-        checkPackageOrder("wold.raft", List.of("election", "membership", "replication", "log"), Set.of());
+        checkPackageOrder(
+                "wold.raft",
+                List.of("election", "recovery", "membership", "replication", "log"),
+                Set.of("Recovery", "Follower", "Leader"));
         noClasses()
                 .that()
                 .resideInAPackage("wold.raft.log")
@@ -125,7 +132,7 @@ class ArchitectureTest {
                 "wold.transaction",
                 List.of(
                         ROOT,
-                        "snapshot",
+                        "backup",
                         "read",
                         "coordinator",
                         "participant",
@@ -148,7 +155,7 @@ class ArchitectureTest {
 
     @Test
     void placementPackagesImportOnlyFromThoseBelow() {
-        checkPackageOrder("wold.placement", List.of(ROOT, "controller", "catalog", "health", "map"), Set.of());
+        checkPackageOrder("wold.placement", List.of(ROOT, "controller", "health"), Set.of());
     }
 
     @Test

@@ -3,9 +3,9 @@ package wold.expression;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import wold.codec.ByteWriter;
 import wold.expression.SyntaxNode.Call;
 import wold.item.Value;
-import wold.runtime.ByteWriter;
 
 /** Turns syntax trees into {@link Opcode} instructions, and collects each attribute name once. */
 final class CodeGenerator {

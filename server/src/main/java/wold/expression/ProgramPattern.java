@@ -1,12 +1,12 @@
 package wold.expression;
 
 import org.agrona.collections.IntArrayList;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.item.ItemWriter;
 import wold.item.ScalarList;
 import wold.item.Value;
 import wold.item.ValueType;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 
 /** A write program whose strings, numbers and binaries are variables, except names and the elements of sets. */

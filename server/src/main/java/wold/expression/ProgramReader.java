@@ -1,9 +1,9 @@
 package wold.expression;
 
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
 import wold.item.Encoding;
 import wold.item.Value;
-import wold.runtime.ByteReader;
 
 /**
  * The position of one evaluation in a program, and the item that its paths refer to. A program is:

@@ -2,8 +2,8 @@ package wold.expression;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
 import wold.item.Value;
-import wold.runtime.ByteWriter;
 
 /** The compiled expressions of a request, independent of its table and values. Immutable. */
 final class Template {

@@ -6,12 +6,12 @@ import io.netty.handler.ssl.SslContext;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import wold.catalog.Catalog;
 import wold.gateway.api.Api;
 import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.HttpServer;
 import wold.load.AdmissionPolicy;
-import wold.placement.catalog.Catalog;
 import wold.runtime.LoopContext;
 import wold.transaction.client.Database;
 

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import wold.gateway.http.Response;
-import wold.placement.map.Requester;
+import wold.metadata.Requester;
 
 /**
  * What the node serves on the API's port beside the API. Handlers are called on the gateway's loop, and may call back

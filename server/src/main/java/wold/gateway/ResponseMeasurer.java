@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wold.gateway.http.StreamedBody;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 /** Measures a loop's streamed bodies in order of arrival, for a bounded time in each iteration. */
 final class ResponseMeasurer {

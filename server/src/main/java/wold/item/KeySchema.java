@@ -7,8 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.KeyRange;
 
 /**

@@ -1,8 +1,8 @@
 package wold.item;
 
 import java.nio.ByteBuffer;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /**
  * Relates a table to the deleted tables of its name, whose writes the ledger may still hold. A cluster numbers its table

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 /**
  * Decides when the leaders of one loop start a new write. Work in progress never passes through here, so it goes first.

@@ -2,9 +2,9 @@ package wold.node;
 
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import wold.runtime.Clock;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
+import wold.time.Clock;
 
 /**
  * Creates the contexts of real and of warm-up loops from the same classes. Code that only the warm-up has run is compiled

@@ -12,19 +12,21 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import wold.load.AdmissionLevel;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.MapCache;
-import wold.placement.map.MapFiles;
-import wold.placement.map.MapStatus;
-import wold.placement.map.Upgrade;
+import wold.metadata.ClusterMap;
+import wold.metadata.MapCache;
+import wold.metadata.MapFiles;
+import wold.metadata.MapStatus;
+import wold.metadata.Upgrade;
+import wold.node.recovery.AttemptQuery;
+import wold.node.recovery.ShardReset;
 import wold.raft.ReplicaStatus;
-import wold.raft.ResetOrder;
-import wold.raft.ResetResult;
-import wold.raft.RollbackDetector;
-import wold.runtime.Clock;
+import wold.raft.recovery.ResetOrder;
+import wold.raft.recovery.ResetResult;
+import wold.raft.recovery.RollbackDetector;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.NodeStorage;
+import wold.time.Clock;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.replica.AttemptRecords;
 import wold.transaction.support.RequestMemory;
@@ -47,13 +49,13 @@ public final class Node implements AutoCloseable {
     /** Opens the storage, which blocks. No loop may run a task before its {@link NodeLoop#start}. */
     public Node(NodeIdentity identity, NodeSettings settings, NodeEnvironment environment) {
         this.identity = identity;
-        ClusterMap foundingMap = identity.createFoundingMap();
+        ClusterMap bootstrapMap = identity.createBootstrapMap();
         transport = new Transport(environment.loops(), environment.network(), settings.transport());
-        String clusterId = HexFormat.of().toHexDigits(foundingMap.clusterId());
+        String clusterId = HexFormat.of().toHexDigits(bootstrapMap.clusterId());
         storage = NodeStorage.open(environment.storage(), settings.storage(), clusterId, environment.loops());
         MapFiles files =
                 new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
-        cache = new MapCache(foundingMap, identity.seeds(), files, environment.network());
+        cache = new MapCache(bootstrapMap, identity.seeds(), files, environment.network());
         cache.setRevocationListener((key, version) -> {
             if (key.adminRights()) {
                 environment.witness().recordRevocation(key.computeRevocationHash(), version);
@@ -69,7 +71,7 @@ public final class Node implements AutoCloseable {
         // The operator of a new node needs its status most when it reaches no peer.
         if (IntStream.rangeClosed(0, identity.shardCount())
                 .allMatch(shard -> environment.witness().getPosition(shard).index() == 0)) {
-            cache.confirmFoundingMap();
+            cache.confirmBootstrapMap();
         }
         leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
         var memory = new RequestMemory(settings.transaction().maxRequestBytes());
@@ -171,14 +173,14 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Calls {@code RaftHost#foundShards} on each loop. The metadata group is founded last, so that no table exists while a
+     * Calls {@code RaftHost#bootstrapShards} on each loop. The metadata group is bootstrapped last, so that no table exists while a
      * data shard depends on every founder. Any thread may call it. The result is the number of replicas for which
      * the call must be repeated.
      */
-    public CompletableFuture<Integer> foundShards(boolean includesMetadata) {
-        // A stored map proves that the founding is complete.
+    public CompletableFuture<Integer> bootstrapShards(boolean includesMetadata) {
+        // A stored map proves that the bootstrap is complete.
         int shardLimit = getMap().version() > 0 ? 0 : identity.shardCount() + (includesMetadata ? 1 : 0);
-        return queryLoops(loop -> loop.getRaft().foundShards(shardLimit))
+        return queryLoops(loop -> loop.getRaft().bootstrapShards(shardLimit))
                 .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
     }
 

@@ -1,9 +1,9 @@
 package wold.node;
 
 import java.util.List;
-import wold.placement.map.AccessKey;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.Seed;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.Seed;
 import wold.routing.Member;
 import wold.routing.Topology;
 
@@ -26,7 +26,7 @@ public record NodeIdentity(
         founders = List.copyOf(founders);
         seeds = List.copyOf(seeds);
         List<String> sites =
-                Topology.createFounding(founders, shardCount, replicaCount).getSites();
+                Topology.createBootstrap(founders, shardCount, replicaCount).getSites();
         if (!sites.contains(self.site())) {
             throw new IllegalArgumentException("node site=" + self.site() + " is not one of sites=" + sites);
         }
@@ -39,7 +39,7 @@ public record NodeIdentity(
     }
 
     /** Returns the map before its first change. Its {@code clusterId} is a fingerprint of the creation settings. */
-    public ClusterMap createFoundingMap() {
-        return ClusterMap.createFounding(Topology.createFounding(founders, shardCount, replicaCount), initialKey);
+    public ClusterMap createBootstrapMap() {
+        return ClusterMap.createBootstrap(Topology.createBootstrap(founders, shardCount, replicaCount), initialKey);
     }
 }

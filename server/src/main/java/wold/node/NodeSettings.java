@@ -1,6 +1,6 @@
 package wold.node;
 
-import wold.placement.map.PlacementSettings;
+import wold.metadata.PlacementSettings;
 import wold.raft.RaftSettings;
 import wold.routing.ForwardingSettings;
 import wold.storage.environment.StorageSettings;

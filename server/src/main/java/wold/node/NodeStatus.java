@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.load.Refusal;
-import wold.placement.map.ClusterMap;
+import wold.metadata.ClusterMap;
 import wold.raft.RaftStatistics;
 import wold.raft.ReplicaStatus;
 import wold.routing.Member;

@@ -1,9 +1,9 @@
 package wold.node;
 
 import java.util.function.Consumer;
-import wold.placement.map.MapCache;
+import wold.codec.ByteReader;
+import wold.metadata.MapCache;
 import wold.routing.Topology;
-import wold.runtime.ByteReader;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import wold.placement.map.ClusterMap;
+import wold.metadata.ClusterMap;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;

@@ -2,9 +2,9 @@ package wold.placement;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.MapStatus;
-import wold.placement.map.Requester;
+import wold.metadata.ClusterMap;
+import wold.metadata.MapStatus;
+import wold.metadata.Requester;
 import wold.routing.Member;
 
 /** The nodes of the cluster as one loop sees them. A node adds itself by starting. Callbacks run later on the loop. */

@@ -6,40 +6,40 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import wold.catalog.Catalog;
+import wold.catalog.ItemExpiry;
+import wold.catalog.MapCatalog;
+import wold.catalog.SiteClocks;
+import wold.catalog.TableDropper;
+import wold.codec.ByteReader;
 import wold.expression.ExpressionCompiler;
-import wold.placement.catalog.Catalog;
-import wold.placement.catalog.ItemExpiry;
-import wold.placement.catalog.MapCatalog;
-import wold.placement.catalog.SiteClocks;
-import wold.placement.catalog.TableDropper;
+import wold.metadata.ClusterMap;
+import wold.metadata.ControlContext;
+import wold.metadata.ControlMessage;
+import wold.metadata.MapCache;
+import wold.metadata.MapGossip;
+import wold.metadata.MapStatus;
+import wold.metadata.MetadataClient;
+import wold.metadata.PlacementSettings;
+import wold.metadata.Requester;
+import wold.metadata.Seed;
 import wold.placement.controller.Controller;
 import wold.placement.controller.LeaderShedder;
 import wold.placement.controller.LivenessTracker;
 import wold.placement.health.HealthMonitor;
 import wold.placement.health.HeartbeatCollector;
 import wold.placement.health.HeartbeatReporter;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.ControlContext;
-import wold.placement.map.ControlMessage;
-import wold.placement.map.MapCache;
-import wold.placement.map.MapGossip;
-import wold.placement.map.MapStatus;
-import wold.placement.map.MetadataClient;
-import wold.placement.map.PlacementSettings;
-import wold.placement.map.Requester;
-import wold.placement.map.Seed;
 import wold.raft.ReplicaStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.ShardRouter;
 import wold.routing.Topology;
-import wold.runtime.ByteReader;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
 import wold.runtime.ResourceMeter;
-import wold.runtime.TimerWheel;
+import wold.time.TimerWheel;
 import wold.transaction.client.Database;
 
 /**
@@ -109,7 +109,7 @@ public final class PlacementHost implements MessageHandler, Membership {
         if (context.getTopology().getShardCount() % loop.loopCount() == loop.loopIndex()) {
             int[] seedIds = IntStream.concat(
                             seeds.stream().mapToInt(Seed::nodeId),
-                            cache.getFoundingMap().topology().getNodes().stream()
+                            cache.getBootstrapMap().topology().getNodes().stream()
                                     .mapToInt(NodeEntry::getId))
                     .filter(id -> id != self.id())
                     .distinct()

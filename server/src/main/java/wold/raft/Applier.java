@@ -1,11 +1,11 @@
 package wold.raft;
 
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.DecodingException;
 import wold.raft.log.Configuration;
 import wold.raft.log.GroupStorage.AppliedState;
 import wold.raft.log.RaftLog;
-import wold.runtime.ByteReader;
-import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.runtime.PeerStatus;
 

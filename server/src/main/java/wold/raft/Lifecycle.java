@@ -3,12 +3,15 @@ package wold.raft;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wold.raft.election.Recovery;
 import wold.raft.log.Configuration;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.GroupStorage.AppliedState;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
+import wold.raft.recovery.Recovery;
+import wold.raft.recovery.ResetCheck;
+import wold.raft.recovery.ResetOrder;
+import wold.raft.recovery.ResetResult;
 import wold.runtime.CommitWitness;
 import wold.runtime.DiskTrust;
 import wold.runtime.Generations;
@@ -234,7 +237,7 @@ public final class Lifecycle {
             group.applier.loadStateMachine(() -> {
                 group.transitionToReady();
                 onReady.run();
-                // An empty replica whose term is above 0 prevents the other members from founding the shard again.
+                // An empty replica whose term is above 0 prevents the other members from bootstrap the shard again.
                 long witnessedTerm = loop.witness.getPosition(group.shard).term();
                 if (witnessedTerm > group.getTerm()) {
                     group.adoptTerm(witnessedTerm);

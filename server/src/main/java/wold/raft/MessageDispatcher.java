@@ -2,10 +2,11 @@ package wold.raft;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
 import wold.raft.log.DiskEpoch;
+import wold.raft.recovery.ResetCheck;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Progress;
-import wold.runtime.ByteReader;
 
 /** Passes a message to the role of a ready group that handles it. */
 final class MessageDispatcher {

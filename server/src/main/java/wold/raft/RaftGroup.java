@@ -4,19 +4,20 @@ import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.raft.election.Election;
-import wold.raft.election.Recovery;
 import wold.raft.log.Configuration;
 import wold.raft.log.GroupStorage;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
 import wold.raft.log.SpilledLog;
 import wold.raft.membership.Reconciler;
+import wold.raft.recovery.DiskFence;
+import wold.raft.recovery.Recovery;
 import wold.raft.replication.Follower;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 import wold.runtime.Generations;
 import wold.runtime.Invariants;
 
@@ -213,7 +214,7 @@ public final class RaftGroup implements Replica {
     }
 
     /** Also considers the configuration with which this replica last discarded its log. */
-    Configuration getNewestKnownConfiguration() {
+    public Configuration getNewestKnownConfiguration() {
         Configuration removal = storage.getHardState().removalConfiguration();
         return removal.isNewerThan(configuration) ? removal : configuration;
     }
@@ -240,7 +241,7 @@ public final class RaftGroup implements Replica {
     }
 
     /** Returns the term, or for an obsolete replica the term that superseded it. */
-    long getHighestKnownTerm() {
+    public long getHighestKnownTerm() {
         return Math.max(term, supersedingTerm);
     }
 
@@ -407,7 +408,7 @@ public final class RaftGroup implements Replica {
         enterTerm(firstTerm, HardState.UNKNOWN_VOTE);
     }
 
-    void startRecovery() {
+    public void startRecovery() {
         checkTransition(!isRemoved(), "recover in term", term);
         stopLeading();
         election.cancelCampaign();

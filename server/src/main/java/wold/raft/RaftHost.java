@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.DecodingException;
 import wold.raft.log.RaftLog;
+import wold.raft.recovery.ResetOrder;
+import wold.raft.recovery.ResetResult;
+import wold.raft.recovery.RollbackDetector;
 import wold.raft.replication.Peer;
-import wold.runtime.ByteReader;
 import wold.runtime.CommitWitness;
-import wold.runtime.DecodingException;
 import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -230,13 +233,13 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
      * Applies an operator's statement that the cluster is new to the shards below {@code shardLimit} whose members are all
      * empty. Returns the number of their replicas that are not current yet. Repeat the call until that is 0.
      */
-    public int foundShards(int shardLimit) {
+    public int bootstrapShards(int shardLimit) {
         int pendingCount = 0;
         for (RaftGroup group : groups) {
             if (group.shard < shardLimit && !group.isRemoved() && (!group.isReady() || group.isRecovering())) {
                 pendingCount++;
                 if (group.isReady() && group.getRecovery() != null) {
-                    group.getRecovery().foundShard();
+                    group.getRecovery().bootstrapShard();
                 }
             }
         }

@@ -3,14 +3,14 @@ package wold.raft;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.raft.log.Configuration;
 import wold.raft.log.DiskEpoch;
 import wold.raft.replication.Follower;
 import wold.raft.replication.Progress;
 import wold.raft.replication.SyncReports;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.DecodingException;
 import wold.runtime.Outbox;
 
 /**

@@ -1,7 +1,7 @@
 package wold.raft;
 
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /** One member of a shard's Raft group, as its {@link StateMachine} uses it. No method calls back. */
 public interface Replica {

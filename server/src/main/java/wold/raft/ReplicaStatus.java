@@ -47,7 +47,7 @@ public record ReplicaStatus(
         NONE,
         LOADING_STATE,
         /** Every member is empty, and no operator has stated that the cluster is new. */
-        FOUNDING,
+        BOOTSTRAP,
         /** The disk may be old, and the awaited member has not reported its term. */
         TERM_OF_MEMBER,
         /** A quorum of the voters has lost entries, so the others cannot prove that they hold every commit. */

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wold.raft.ReplicaStatus.Role;
 import wold.raft.ReplicaStatus.WaitReason;
-import wold.raft.election.Recovery;
+import wold.raft.recovery.Recovery;
 import wold.raft.replication.Leader;
 
 /** Derives a {@link ReplicaStatus} from a group and its roles. */
@@ -54,8 +54,8 @@ final class ReplicaStatuses {
             return !leader.isServing()
                     ? WaitReason.FIRST_COMMIT
                     : leader.isStalled() ? WaitReason.QUORUM : WaitReason.NONE;
-        } else if (recovery != null && recovery.isAwaitingFounding()) {
-            return WaitReason.FOUNDING;
+        } else if (recovery != null && recovery.isAwaitingBootstrap()) {
+            return WaitReason.BOOTSTRAP;
         } else if (recovery != null && recovery.isQuorumLost()) {
             return WaitReason.LOST_DISKS;
         } else if (group.follower.isReceivingSnapshot()) {

@@ -1,6 +1,6 @@
 package wold.raft;
 
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.ShardStore;
 
 /** The replicated state of one shard. Every method runs on the shard's loop. */

@@ -2,7 +2,7 @@ package wold.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 /**
  * The nodes through which one loop's messages enter another site. While all of them are suspected, the site's other

@@ -13,9 +13,9 @@ import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
-import wold.runtime.Clock;
 import wold.runtime.PeerStatus;
 import wold.runtime.Routes;
+import wold.time.Clock;
 
 /**
  * Bounds the number of nodes that one node exchanges transaction messages with, so that they batch.
@@ -40,7 +40,7 @@ public final class ForwardingTable implements Routes {
     private final Int2ObjectHashMap<EntryPath> entryPathByNodeId = new Int2ObjectHashMap<>();
 
     private final Int2IntHashMap exitIdByNodeId = new Int2IntHashMap(PeerStatus.NO_NODE);
-    private final Int2ObjectHashMap<int[]> detourRelayIdsByNodeId = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<int[]> fallbackRouteRelayIdsByNodeId = new Int2ObjectHashMap<>();
     private SiteGrid grid;
     private double crossSiteWeight;
     private boolean forwardsMessages;
@@ -67,7 +67,7 @@ public final class ForwardingTable implements Routes {
                 membersBySite.values().stream().mapToInt(List::size).max().orElseThrow();
         forwardsMessages = largestNodeCount >= settings.minForwardingNodeCount();
         hasRelays = settings.needsRelays(largestNodeCount);
-        assignDetourRelays(topology, membersBySite);
+        assignFallbackRouteRelays(topology, membersBySite);
         List<Member> ownMembers = Objects.requireNonNull(membersBySite.remove(self.site()));
         grid = new SiteGrid(self.id(), ownMembers, settings.maxLinkCount(), links);
         Int2IntCounterMap shardCountByPeerId = countCommonShards(topology);
@@ -115,8 +115,8 @@ public final class ForwardingTable implements Routes {
     }
 
     @Override
-    public int[] listDetourRelays(int nodeId) {
-        return detourRelayIdsByNodeId.getOrDefault(nodeId, new int[0]);
+    public int[] listFallbackRouteRelays(int nodeId) {
+        return fallbackRouteRelayIdsByNodeId.getOrDefault(nodeId, new int[0]);
     }
 
     @Override
@@ -139,14 +139,14 @@ public final class ForwardingTable implements Routes {
         return hasRelays;
     }
 
-    private void assignDetourRelays(Topology topology, Map<String, List<Member>> membersBySite) {
-        detourRelayIdsByNodeId.clear();
+    private void assignFallbackRouteRelays(Topology topology, Map<String, List<Member>> membersBySite) {
+        fallbackRouteRelayIdsByNodeId.clear();
         membersBySite.forEach((destinationSite, members) -> {
             int[] relayIds = topology.getSites().stream()
                     .filter(site -> !site.equals(self.site()) && !site.equals(destinationSite))
                     .flatMapToInt(site -> Arrays.stream(topology.selectCounterparts(self, site, ENTRY_NODE_COUNT)))
                     .toArray();
-            members.forEach(member -> detourRelayIdsByNodeId.put(member.id(), relayIds));
+            members.forEach(member -> fallbackRouteRelayIdsByNodeId.put(member.id(), relayIds));
         });
     }
 

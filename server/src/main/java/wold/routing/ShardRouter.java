@@ -11,7 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 /** Routes by the local replica's knowledge, then by hints from replies, then by the topology. One per loop. */
 public final class ShardRouter implements Router {

@@ -67,7 +67,7 @@ public final class Topology {
      * Assigns each founder that holds shards one contiguous range, in id order. Machines with equally many consecutive
      * ids therefore differ by at most one shard. The result ignores the order of {@code founders}.
      */
-    public static Topology createFounding(List<Member> founders, int shardCount, int replicaCount) {
+    public static Topology createBootstrap(List<Member> founders, int shardCount, int replicaCount) {
         if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
             throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
         }
@@ -193,7 +193,7 @@ public final class Topology {
 
     /**
      * Returns up to {@code count} ACTIVE nodes of {@code site}, evenly spaced from the position that corresponds to that of
-     * {@code member} in its own site. They have the role of {@code member} if {@code site} has that role. In the founding
+     * {@code member} in its own site. They have the role of {@code member} if {@code site} has that role. In the bootstrap
      * layout the first one is a replica peer of {@code member}. A failure replaces only the failed ones, since each new
      * peer costs a TLS handshake.
      */

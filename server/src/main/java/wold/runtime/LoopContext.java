@@ -2,6 +2,7 @@ package wold.runtime;
 
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import wold.time.Clock;
 
 /**
  * What the classes that one event loop owns may use of the outside. The loop owns each shard for which

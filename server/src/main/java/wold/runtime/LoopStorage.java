@@ -2,6 +2,8 @@ package wold.runtime;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /** One loop's view of the node's write-ahead log and item store. Only that loop calls it, and no method blocks. */
 public interface LoopStorage {

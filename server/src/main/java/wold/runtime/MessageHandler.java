@@ -1,5 +1,7 @@
 package wold.runtime;
 
+import wold.codec.ByteReader;
+
 /** Receives what a peer wrote to its {@link Outbox}. */
 public interface MessageHandler {
     /** Runs on the addressed loop. {@code body} and its array are valid only during the call. */

@@ -4,20 +4,20 @@ import java.util.Set;
 
 /** Carries frames between nodes. A frame arrives intact or not at all; it can be delayed, reordered and duplicated. */
 public interface Network {
-    /** The lane of the failure detector, which loop 0 uses and which never queues behind another lane. */
-    int PROBE_LANE = -1;
+    /** The pool of the failure detector, which loop 0 uses and which never queues behind another pool. */
+    int PROBE_POOL = -1;
 
-    /** The lane of the first link thread. Lower lanes belong to the loops. */
-    int FIRST_LINK_LANE = 64;
+    /** The pool of the first link thread. Lower pools belong to the loops. */
+    int FIRST_LINK_POOL = 64;
 
     int MAX_FRAME_BYTES = 64 << 20;
 
     /**
      * Sends a copy of the first {@code length} bytes of {@code array} to another node.
      *
-     * @param lane that of the calling thread, or {@link #PROBE_LANE}
+     * @param pool that of the calling thread, or {@link #PROBE_POOL}
      */
-    void sendFrame(int lane, int nodeId, byte[] array, int length);
+    void sendFrame(int pool, int nodeId, byte[] array, int length);
 
     /**
      * Sets the {@code host:port} of a node. Any loop may call it. Frames to a node are dropped until it is registered

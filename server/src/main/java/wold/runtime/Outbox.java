@@ -1,5 +1,7 @@
 package wold.runtime;
 
+import wold.codec.ByteWriter;
+
 /**
  * One loop's outgoing messages, batched per destination until the end of the loop iteration. Messages can be lost,
  * delayed, reordered and duplicated. A message to the own node is delivered later too, never inside this call.

@@ -22,6 +22,6 @@ public interface Routes {
 
     boolean isInOwnSite(int nodeId);
 
-    /** Returns a few nodes outside this node's site and that of {@code nodeId}, for a detour around a failed link. */
-    int[] listDetourRelays(int nodeId);
+    /** Returns a few nodes outside this node's site and that of {@code nodeId}, for a fallback route around a failed link. */
+    int[] listFallbackRouteRelays(int nodeId);
 }

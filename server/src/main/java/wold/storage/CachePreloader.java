@@ -40,11 +40,11 @@ final class CachePreloader {
         this.maxTableBytes = MAX_TABLE_FACTOR * cacheBytes;
     }
 
-    /** Called for a new store, and after each change of its generation. */
+    /** Called for a new store, and after each change of its store version. */
     void addStore(CachedShardStore store) {
         allStores.add(store);
         if (store.equals(pendingStores.peek())) {
-            // A scan of the previous generation never calls back.
+            // A scan of the previous store version never calls back.
             isScanning = false;
             startKey = FIRST_KEY;
         } else if (!pendingStores.contains(store)) {

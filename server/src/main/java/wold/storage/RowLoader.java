@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.Clock;
 import wold.runtime.ShardStore;
 import wold.storage.format.EngineLayout;
+import wold.time.Clock;
 
 /** Reads the cold rows of one loop in batches, so that one wake-up serves the loads of a whole loop iteration. */
 @SuppressWarnings("ReferenceEquality") // NOT_CACHED is a sentinel.
@@ -43,7 +43,7 @@ final class RowLoader {
         }
     }
 
-    /** One call of {@link ShardStore#load}, in the generation that {@code prefix} names. */
+    /** One call of {@link ShardStore#load}, in the store version that {@code prefix} names. */
     record Load(CachedShardStore store, byte[] prefix, List<LoadedRow> rows, Runnable onLoaded) {}
 
     /** A key and its value at the time when its batch was submitted; {@code NOT_CACHED} after the load's limit. */

@@ -1,9 +1,9 @@
 package wold.storage;
 
 import org.agrona.collections.LongArrayList;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.DecodingException;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
@@ -13,14 +13,14 @@ import wold.storage.environment.TaskBarrier;
 import wold.storage.format.EngineLayout;
 import wold.storage.format.Envelope;
 
-/** Writes a snapshot's chunks into one sorted file, under a generation that is not live yet. */
+/** Writes a snapshot's chunks into one sorted file, under a store version that is not live yet. */
 final class SnapshotInstall implements ShardStore.SnapshotWriter {
 
     private final LoopRows rows;
     private final InstallCommitter committer;
     private final CachedShardStore store;
     private final int shard;
-    private final int generation;
+    private final int storeVersion;
     private final long replacedBytes;
 
     /** Only the maintenance executor uses it. */
@@ -42,13 +42,13 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
             InstallCommitter committer,
             CachedShardStore store,
             int shard,
-            int generation,
+            int storeVersion,
             long replacedBytes) {
         this.rows = rows;
         this.committer = committer;
         this.store = store;
         this.shard = shard;
-        this.generation = generation;
+        this.storeVersion = storeVersion;
         this.replacedBytes = replacedBytes;
         this.writer = rows.engine.createWriter(true);
     }
@@ -131,7 +131,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
             if (row.getArray().length < keyLength + valueLength) {
                 row = new ByteWriter(keyLength + valueLength);
             }
-            row.writeRaw(EngineLayout.createPrefix(shard, generation), 0, EngineLayout.PREFIX_BYTES)
+            row.writeRaw(EngineLayout.createPrefix(shard, storeVersion), 0, EngineLayout.PREFIX_BYTES)
                     .writeRaw(body.getArray(), keyOffset, rowKeyLength);
         }
         int missingBytes = keyLength + valueLength - row.getLength();
@@ -146,7 +146,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         // A checkpoint that starts from now on lacks this shard's saved state, so it must wait for the install.
         TaskBarrier.Epoch epoch = rows.barrier.startTask();
         Runnable onDurable = () -> rows.loopExecutor.execute(() -> {
-            store.switchGeneration(generation);
+            store.switchStoreVersion(storeVersion);
             onInstalled.run();
             epoch.finishTask();
         });
@@ -155,7 +155,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
                 .submitTask(
                         rows.context.environment().maintenanceExecutor(),
                         () -> committer.commitInstall(
-                                new InstallCommitter.Install(shard, generation, writer.finishFile(), onDurable)));
+                                new InstallCommitter.Install(shard, storeVersion, writer.finishFile(), onDurable)));
     }
 
     @Override

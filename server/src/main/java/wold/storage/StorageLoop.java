@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.node.process.Listener;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -184,7 +184,7 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
         }
         return stores.computeIfAbsent(shard, _ -> {
             var store = new CachedShardStore(
-                    rows, loader, committer, shard, disk.liveGenerations().getOrDefault(shard, 0));
+                    rows, loader, committer, shard, disk.liveStoreVersions().getOrDefault(shard, 0));
             rows.preloader.addStore(store);
             return store;
         });

@@ -1,6 +1,6 @@
 package wold.transaction;
 
-import wold.runtime.ClusterClock;
+import wold.time.ClusterClock;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.replica.ShardLeader;

@@ -3,21 +3,21 @@ package wold.transaction;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.DecodingException;
 import wold.ledger.TokenLedger;
 import wold.raft.Replica;
 import wold.raft.StateMachine;
-import wold.runtime.ByteReader;
-import wold.runtime.DecodingException;
 import wold.runtime.Generations;
 import wold.runtime.PeerStatus;
 import wold.runtime.ShardStore;
+import wold.transaction.backup.SnapshotHost;
 import wold.transaction.loop.CommitWatches;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
-import wold.transaction.snapshot.SnapshotHost;
 
 /** The state machine of one replica: applies commands, and passes messages to the leader's roles while it serves. */
 final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {

@@ -1,34 +1,35 @@
 package wold.transport;
 
 import java.util.function.IntPredicate;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
 
 /**
  * One loop's outbox for messages that use the direct link to their destination, and the status of those links. While the
- * link to a node that {@code allowsDetour} is suspected, one of the {@link Detours} replaces it.
+ * link to a node that {@code allowsFallbackRoute} is suspected, one of the {@link FallbackRoutes} replaces it.
  */
 public final class DirectPaths implements Outbox, PeerStatus {
     private final Outbox links;
     private final PeerStatus detector;
     private final Forwarder forwarder;
-    private final IntPredicate allowsDetour;
+    private final IntPredicate allowsFallbackRoute;
 
-    public DirectPaths(Outbox links, PeerStatus detector, Forwarder forwarder, IntPredicate allowsDetour) {
+    public DirectPaths(Outbox links, PeerStatus detector, Forwarder forwarder, IntPredicate allowsFallbackRoute) {
         this.links = links;
         this.detector = detector;
         this.forwarder = forwarder;
-        this.allowsDetour = allowsDetour;
+        this.allowsFallbackRoute = allowsFallbackRoute;
     }
 
     @Override
     public ByteWriter beginMessage(int nodeId, int address, int type) {
-        int relayId =
-                allowsDetour.test(nodeId) && detector.isSuspected(nodeId) ? forwarder.requestRelay(nodeId) : NO_NODE;
+        int relayId = allowsFallbackRoute.test(nodeId) && detector.isSuspected(nodeId)
+                ? forwarder.requestRelay(nodeId)
+                : NO_NODE;
         return relayId == NO_NODE
                 ? links.beginMessage(nodeId, address, type)
-                : forwarder.beginDetour(relayId, address, nodeId, type);
+                : forwarder.beginFallbackRoute(relayId, address, nodeId, type);
     }
 
     @Override
@@ -39,7 +40,7 @@ public final class DirectPaths implements Outbox, PeerStatus {
     @Override
     public boolean isSuspected(int nodeId) {
         return detector.isSuspected(nodeId)
-                && (!allowsDetour.test(nodeId) || forwarder.requestRelay(nodeId) == NO_NODE);
+                && (!allowsFallbackRoute.test(nodeId) || forwarder.requestRelay(nodeId) == NO_NODE);
     }
 
     @Override

@@ -8,12 +8,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.ClusterClock;
-import wold.runtime.DecodingException;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
+import wold.time.ClusterClock;
 
 /**
  * The only place where a node is suspected. It pings the direct peers that were recently queried, and records what the

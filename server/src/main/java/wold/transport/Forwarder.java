@@ -1,8 +1,8 @@
 package wold.transport;
 
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.DecodingException;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
@@ -12,7 +12,7 @@ import wold.runtime.Routes;
 /**
  * One loop's outbox for messages that follow {@link Routes}. On an indirect path a message travels in an envelope with
  * the same address: the destination, the source, the exit node that it has yet to pass, the number of hops so far, the type and the body.
- * On one of the {@link Detours} the exit is the destination, and the relay sends the envelope directly to it.
+ * On one of the {@link FallbackRoutes} the exit is the destination, and the relay sends the envelope directly to it.
  */
 public final class Forwarder implements Outbox {
     static final int ENVELOPE = 2;
@@ -21,11 +21,11 @@ public final class Forwarder implements Outbox {
     private static final int UNREACHABLE = 3;
 
     /** The body of both is the relay's id and the time of the ping. */
-    private static final int DETOUR_PING = 4;
+    private static final int FALLBACK_ROUTE_PING = 4;
 
-    private static final int DETOUR_PONG = 5;
+    private static final int FALLBACK_ROUTE_PONG = 5;
 
-    /** Has no body. It renews the {@link #UNREACHABLE} report of a path whose messages take a detour. */
+    /** Has no body. It renews the {@link #UNREACHABLE} report of a path whose messages take a fallback route. */
     private static final int PATH_CHECK = 6;
 
     /** A path has up to 7 hops in four dimensions, or 19 if its exit node returns it. Nodes with different maps can form a cycle. */
@@ -36,7 +36,7 @@ public final class Forwarder implements Outbox {
     private final Routes routes;
     private final FailureDetector detector;
     private final TransportCounters counters;
-    private final Detours detours;
+    private final FallbackRoutes fallbackRoutes;
 
     Forwarder(LoopContext context, LoopTransport links, Routes routes, Transport transport) {
         this.context = context;
@@ -44,15 +44,15 @@ public final class Forwarder implements Outbox {
         this.routes = routes;
         detector = transport.getDetector();
         counters = transport.getCounters();
-        detours = transport.getDetours();
+        fallbackRoutes = transport.getFallbackRoutes();
     }
 
     @Override
     public ByteWriter beginMessage(int nodeId, int address, int type) {
-        if (detours.hasRelay(nodeId) && isPathSuspected(nodeId)) {
+        if (fallbackRoutes.hasRelay(nodeId) && isPathSuspected(nodeId)) {
             int relayId = requestRelay(nodeId);
             if (relayId != PeerStatus.NO_NODE) {
-                return beginDetour(relayId, address, nodeId, type);
+                return beginFallbackRoute(relayId, address, nodeId, type);
             }
         }
         int exitId = updateExit(routes.getExit(nodeId), nodeId, context.nodeId());
@@ -71,7 +71,7 @@ public final class Forwarder implements Outbox {
         links.endMessage();
     }
 
-    /** Returns whether the regular path to {@code nodeId} is suspected, and no detour reaches it. */
+    /** Returns whether the regular path to {@code nodeId} is suspected, and no fallback route reaches it. */
     public boolean isSuspected(int nodeId) {
         return isPathSuspected(nodeId) && requestRelay(nodeId) == PeerStatus.NO_NODE;
     }
@@ -83,29 +83,30 @@ public final class Forwarder implements Outbox {
     }
 
     /** Returns whether the regular path to {@code nodeId} is suspected, or its direct link is monitored and suspected. */
-    boolean needsDetour(int nodeId) {
+    boolean needsFallbackRoute(int nodeId) {
         return isPathSuspected(nodeId) || detector.isAlreadySuspected(nodeId);
     }
 
     /** Returns whether the direct link to {@code nodeId} is suspected, while the node answers through a relay. */
-    public boolean isReachableOnlyByDetour(int nodeId) {
+    public boolean isReachableOnlyByFallbackRoute(int nodeId) {
         return detector.isAlreadySuspected(nodeId) && requestRelay(nodeId) != PeerStatus.NO_NODE;
     }
 
     /** Pings the destination through the unsuspected relay that {@code attemptIndex} selects. */
     void searchRelay(int destinationId, int attemptIndex) {
-        int[] relayIds = routes.listDetourRelays(destinationId);
+        int[] relayIds = routes.listFallbackRouteRelays(destinationId);
         for (int offset = 0; offset < relayIds.length; offset++) {
             int relayId = relayIds[Math.floorMod(attemptIndex + offset, relayIds.length)];
             if (!detector.isSuspected(relayId)) {
-                sendDetourPing(destinationId, relayId);
+                sendFallbackRoutePing(destinationId, relayId);
                 return;
             }
         }
     }
 
-    void sendDetourPing(int destinationId, int relayId) {
-        sendDetourProbe(destinationId, relayId, DETOUR_PING, context.clock().getNanos());
+    void sendFallbackRoutePing(int destinationId, int relayId) {
+        sendFallbackRouteProbe(
+                destinationId, relayId, FALLBACK_ROUTE_PING, context.clock().getNanos());
     }
 
     void checkRegularPath(int destinationId) {
@@ -132,13 +133,13 @@ public final class Forwarder implements Outbox {
                 counters.droppedFrames().increment();
                 return;
             }
-            boolean isDetour = exitId == destinationId;
-            exitId = isDetour ? exitId : updateExit(exitId, destinationId, sourceId);
-            int hopId = isDetour ? destinationId : getNextHop(destinationId, exitId);
+            boolean isFallbackRoute = exitId == destinationId;
+            exitId = isFallbackRoute ? exitId : updateExit(exitId, destinationId, sourceId);
+            int hopId = isFallbackRoute ? destinationId : getNextHop(destinationId, exitId);
             beginEnvelope(hopId, address, destinationId, sourceId, exitId, hopCount + 1, type)
                     .writeRaw(envelope.getArray(), envelope.getPosition(), envelope.getRemaining());
             links.endMessage();
-            boolean needsReport = !isDetour && (type > Transport.MAX_TRANSPORT_TYPE || type == PATH_CHECK);
+            boolean needsReport = !isFallbackRoute && (type > Transport.MAX_TRANSPORT_TYPE || type == PATH_CHECK);
             if (needsReport && sourceId != context.nodeId() && detector.isSuspected(hopId)) {
                 reportUnreachable(destinationId, sourceId);
             }
@@ -148,8 +149,8 @@ public final class Forwarder implements Outbox {
             int unreachableId = envelope.readVarint();
             detector.recordLastHopSuspicion(unreachableId);
             int _ = requestRelay(unreachableId);
-        } else if ((type == DETOUR_PING || type == DETOUR_PONG) && address == 0) {
-            handleDetourProbe(sourceId, type, envelope);
+        } else if ((type == FALLBACK_ROUTE_PING || type == FALLBACK_ROUTE_PONG) && address == 0) {
+            handleFallbackRouteProbe(sourceId, type, envelope);
         } else if (type > Transport.MAX_TRANSPORT_TYPE) {
             handler.handleMessage(sourceId, address, type, envelope);
         } else if (type != PATH_CHECK) {
@@ -157,29 +158,30 @@ public final class Forwarder implements Outbox {
         }
     }
 
-    private void handleDetourProbe(int sourceId, int type, ByteReader body) {
+    private void handleFallbackRouteProbe(int sourceId, int type, ByteReader body) {
         int relayId = body.readVarint();
         long pingNanos = body.readLong();
-        if (type == DETOUR_PONG) {
-            detours.recordPong(sourceId, relayId, pingNanos, context.clock().getNanos());
+        if (type == FALLBACK_ROUTE_PONG) {
+            fallbackRoutes.recordPong(
+                    sourceId, relayId, pingNanos, context.clock().getNanos());
             return;
         }
-        sendDetourProbe(sourceId, relayId, DETOUR_PONG, pingNanos);
-        // Replies to the source may need a detour too, and only a query starts the search.
+        sendFallbackRouteProbe(sourceId, relayId, FALLBACK_ROUTE_PONG, pingNanos);
+        // Replies to the source may need a fallback route too, and only a query starts the search.
         boolean _ = isSuspected(sourceId);
     }
 
-    private void sendDetourProbe(int destinationId, int relayId, int type, long pingNanos) {
-        beginDetour(relayId, 0, destinationId, type).writeVarint(relayId).writeLong(pingNanos);
+    private void sendFallbackRouteProbe(int destinationId, int relayId, int type, long pingNanos) {
+        beginFallbackRoute(relayId, 0, destinationId, type).writeVarint(relayId).writeLong(pingNanos);
         links.endMessage();
     }
 
-    ByteWriter beginDetour(int relayId, int address, int destinationId, int type) {
+    ByteWriter beginFallbackRoute(int relayId, int address, int destinationId, int type) {
         return beginEnvelope(relayId, address, destinationId, context.nodeId(), destinationId, 1, type);
     }
 
     int requestRelay(int nodeId) {
-        return detours.requestRelay(nodeId, context.clock().getNanos());
+        return fallbackRoutes.requestRelay(nodeId, context.clock().getNanos());
     }
 
     private int getNextHop(int destinationId, int exitId) {

@@ -1,7 +1,7 @@
 package wold.transport;
 
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /**
  * Iterates over the messages of a frame, and defines their header: a type byte, a two-byte address and a two-byte body

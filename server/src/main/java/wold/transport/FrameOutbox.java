@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 import wold.runtime.Invariants;
 import wold.runtime.Network;
 

@@ -7,10 +7,10 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.runtime.CacheLines;
-import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
@@ -125,7 +125,7 @@ public final class LoopTransport implements Outbox {
         if (context.loopIndex() == 0) {
             transport.getDetector().tick();
             if (forwarder != null) {
-                transport.getDetours().tick(context.clock().getNanos(), forwarder);
+                transport.getFallbackRoutes().tick(context.clock().getNanos(), forwarder);
             }
         }
     }

@@ -9,10 +9,10 @@ import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteWriter;
-import wold.runtime.Clock;
+import wold.codec.ByteWriter;
 import wold.runtime.PriorityTask;
 import wold.runtime.Routes;
+import wold.time.Clock;
 
 /**
  * The links that up to three loops share, owned by one thread. It merges their frames for each link, and sends them

@@ -6,18 +6,18 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wold.runtime.ByteWriter;
-import wold.runtime.Clock;
-import wold.runtime.ClusterClock;
-import wold.runtime.DecodingException;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.runtime.PeerStatus;
+import wold.time.Clock;
+import wold.time.ClusterClock;
 
 /** The sans-IO transport of one node: it hands each inbound frame to the loops that its messages address. */
 public final class Transport implements Network.Receiver {
-    public static final int MAX_LOOP_COUNT = Network.FIRST_LINK_LANE;
+    public static final int MAX_LOOP_COUNT = Network.FIRST_LINK_POOL;
     /** Compression, TLS and system calls take a quarter of a leader's CPU time (journal/link-threads.md). */
     public static final int LOOPS_PER_LINK_THREAD = 3;
 
@@ -28,7 +28,7 @@ public final class Transport implements Network.Receiver {
     private final TransportCounters counters = new TransportCounters();
 
     private final FailureDetector detector;
-    private final Detours detours = new Detours();
+    private final FallbackRoutes fallbackRoutes = new FallbackRoutes();
     private final Network network;
     private final Clock clock;
     private final int sharedFramesPerSecond;
@@ -63,7 +63,7 @@ public final class Transport implements Network.Receiver {
      */
     public SharedLinks attachLinkOwner(int ownerIndex, @Nullable Executor linkThread) {
         var links = new SharedLinks(
-                (nodeId, frame) -> sendFrame(Network.FIRST_LINK_LANE + ownerIndex, nodeId, frame),
+                (nodeId, frame) -> sendFrame(Network.FIRST_LINK_POOL + ownerIndex, nodeId, frame),
                 linkThread,
                 clock,
                 () -> sharedFramesPerSecond);
@@ -121,19 +121,19 @@ public final class Transport implements Network.Receiver {
     }
 
     void sendProbeFrame(int nodeId, ByteWriter frame) {
-        network.sendFrame(Network.PROBE_LANE, nodeId, frame.getArray(), frame.getLength());
+        network.sendFrame(Network.PROBE_POOL, nodeId, frame.getArray(), frame.getLength());
     }
 
-    void sendFrame(int lane, int nodeId, ByteWriter frame) {
+    void sendFrame(int pool, int nodeId, ByteWriter frame) {
         counters.recordSentFrame(frame.getLength());
-        network.sendFrame(lane, nodeId, frame.getArray(), frame.getLength());
+        network.sendFrame(pool, nodeId, frame.getArray(), frame.getLength());
     }
 
     FailureDetector getDetector() {
         return detector;
     }
 
-    Detours getDetours() {
-        return detours;
+    FallbackRoutes getFallbackRoutes() {
+        return fallbackRoutes;
     }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
-import wold.placement.map.AccessKey;
+import wold.metadata.AccessKey;
 import wold.transaction.protocol.Result;
 
 class AdminApiTest {

@@ -36,7 +36,7 @@ import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 import wold.node.process.ClientListener;
 import wold.node.process.SocketQueues;
-import wold.runtime.ClusterClock;
+import wold.time.ClusterClock;
 
 /** Requests wait in the kernel's queues of real sockets, while a manual clock advances. */
 @Timeout(60)

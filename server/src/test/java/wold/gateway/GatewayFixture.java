@@ -22,18 +22,18 @@ import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
 import wold.load.AdmissionPolicy;
 import wold.load.NodeLevels;
+import wold.metadata.AccessKey;
 import wold.node.process.SocketQueues;
-import wold.placement.map.AccessKey;
-import wold.runtime.Clock;
-import wold.runtime.ClusterClock;
 import wold.runtime.LoopContext;
 import wold.runtime.ManualClock;
+import wold.time.Clock;
+import wold.time.ClusterClock;
 
 /** The purchase's tables, a manual clock and the API over in-memory state. JSON in tests uses single quotes. */
-final class GatewayFixture implements Clock {
-    static final String REGION = "wold-1";
+public final class GatewayFixture implements Clock {
+    public static final String REGION = "wold-1";
     static final long DEFAULT_HTTP_BYTES = 96 << 20;
-    static final AccessKey ROOT_KEY = new AccessKey("ROOT", "root-secret", true, true);
+    public static final AccessKey ROOT_KEY = new AccessKey("ROOT", "root-secret", true, true);
 
     final InMemoryCatalog catalog = new InMemoryCatalog();
     final InMemoryDatabase database;
@@ -66,7 +66,7 @@ final class GatewayFixture implements Clock {
         this(new InMemoryDatabase());
     }
 
-    GatewayFixture(InMemoryDatabase database) {
+    public GatewayFixture(InMemoryDatabase database) {
         this.database = database;
         catalog.addAccessKey(ROOT_KEY, _ -> {});
         catalog.createTable(defineTable("accounts", "member_id", null), _ -> {});
@@ -89,7 +89,7 @@ final class GatewayFixture implements Clock {
                 ConflictMode.EXCLUSIVE);
     }
 
-    static byte[] readPurchase() {
+    public static byte[] readPurchase() {
         try (InputStream input = GatewayFixture.class.getResourceAsStream("purchase.json")) {
             return input.readAllBytes();
         } catch (IOException e) {
@@ -109,7 +109,7 @@ final class GatewayFixture implements Clock {
         return new LoopContext(0, 0, 1, this, new SplittableRandom(1), executor, _ -> {});
     }
 
-    Gateway createGateway(Executor executor, GatewayExtensions extensions, GatewaySettings settings) {
+    public Gateway createGateway(Executor executor, GatewayExtensions extensions, GatewaySettings settings) {
         return new Gateway(
                 createContext(executor),
                 arrivals,

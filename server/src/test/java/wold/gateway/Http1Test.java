@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wold.gateway.http.HttpSettings;
 import wold.gateway.signature.RequestSigner;
 import wold.load.AdmissionPolicy;
-import wold.placement.map.AccessKey;
+import wold.metadata.AccessKey;
 
 @Timeout(30)
 class Http1Test {

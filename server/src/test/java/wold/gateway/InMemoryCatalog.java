@@ -6,13 +6,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import wold.catalog.Catalog;
+import wold.catalog.TablePublication;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
-import wold.placement.catalog.Catalog;
-import wold.placement.catalog.TablePublication;
-import wold.placement.map.AccessKey;
-import wold.placement.map.MapStatus;
-import wold.placement.map.Requester;
+import wold.metadata.AccessKey;
+import wold.metadata.MapStatus;
+import wold.metadata.Requester;
 
 /** A catalog whose cache follows its stored state only at a refresh or at a change through this instance. */
 final class InMemoryCatalog implements Catalog {

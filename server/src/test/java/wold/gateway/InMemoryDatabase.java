@@ -28,7 +28,7 @@ import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
 /** A sorted map without a ledger. A test can script results, and hold answers back. */
-class InMemoryDatabase implements Database {
+public class InMemoryDatabase implements Database {
     long boundArrivalMillis;
     ResendContext boundResendContext = ResendContext.UNSIGNED;
     /** Each one answers a request in place of the map. */

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.gateway.GatewayFixture.Reply;
 import wold.load.Refusal;
-import wold.placement.map.AccessKey;
+import wold.metadata.AccessKey;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 

@@ -19,16 +19,16 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import wold.metadata.AccessKey;
 import wold.node.process.SystemClock;
-import wold.placement.map.AccessKey;
 import wold.routing.Member;
 import wold.routing.Topologies;
-import wold.runtime.Clock;
 import wold.runtime.CommitWitness;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.storage.FileStorage;
+import wold.time.Clock;
 
 /** Nodes with real storage and threads, whose network is a method call. */
 final class InProcessCluster implements AutoCloseable {
@@ -54,7 +54,7 @@ final class InProcessCluster implements AutoCloseable {
         for (boolean includesMetadata : List.of(false, true)) {
             waitUntil(() -> runningNodes.values().stream()
                             .mapToInt(running -> running.node
-                                    .foundShards(includesMetadata)
+                                    .bootstrapShards(includesMetadata)
                                     .orTimeout(TIMEOUT_SECONDS, SECONDS)
                                     .join())
                             .sum()
@@ -165,7 +165,7 @@ final class InProcessCluster implements AutoCloseable {
         }
 
         @Override
-        public void sendFrame(int lane, int receiverId, byte[] array, int length) {
+        public void sendFrame(int pool, int receiverId, byte[] array, int length) {
             RunningNode receiver = runningNodes.get(receiverId);
             if (receiver != null) {
                 receiver.node.getTransport().receiveFrame(nodeId, Arrays.copyOf(array, length));

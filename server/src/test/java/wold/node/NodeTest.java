@@ -21,7 +21,7 @@ import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
-import wold.placement.map.MapStatus;
+import wold.metadata.MapStatus;
 import wold.routing.NodeEntry;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;

@@ -3,7 +3,7 @@ package wold.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import wold.placement.map.AccessKey;
+import wold.metadata.AccessKey;
 import wold.runtime.CommitWitness;
 
 class AccessKeyTest {

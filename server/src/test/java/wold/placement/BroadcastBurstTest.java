@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import wold.placement.catalog.Catalog;
-import wold.placement.map.MapStatus;
+import wold.catalog.Catalog;
+import wold.metadata.MapStatus;
 
 class BroadcastBurstTest {
     private static final int SHARD_COUNT = 8;

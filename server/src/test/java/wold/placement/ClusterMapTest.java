@@ -11,17 +11,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import wold.codec.DecodingException;
 import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
-import wold.placement.map.AccessKey;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.ClusterMapCodec;
-import wold.placement.map.MapChange;
-import wold.placement.map.MapGossip;
-import wold.placement.map.MapSections;
-import wold.placement.map.MapStatus;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.ClusterMapCodec;
+import wold.metadata.MapChange;
+import wold.metadata.MapGossip;
+import wold.metadata.MapSections;
+import wold.metadata.MapStatus;
 import wold.routing.LeaderPlacement;
 import wold.routing.Member;
 import wold.routing.Move;
@@ -29,16 +30,15 @@ import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topologies;
 import wold.routing.Topology;
-import wold.runtime.DecodingException;
 
 class ClusterMapTest {
     private static final AccessKey KEY = new AccessKey("key", "secret", true, true);
 
-    private final ClusterMap map = ClusterMap.createFounding(createTopology(2, 8, 3), KEY);
+    private final ClusterMap map = ClusterMap.createBootstrap(createTopology(2, 8, 3), KEY);
 
     @Test
     void failureChangesGossipNeighborsOfFewNodes() {
-        Topology before = Topology.createFounding(Topologies.createMembers(300), 1024, 3);
+        Topology before = Topology.createBootstrap(Topologies.createMembers(300), 1024, 3);
         Topology after = before.withNode(before.getNode(301).withState(NodeEntry.State.DEAD));
         assertThat(before.getNodes().stream()
                         .map(NodeEntry::member)
@@ -66,7 +66,7 @@ class ClusterMapTest {
 
     @Test
     void failureAmongThreeThousandNodesIsSentAsSmallDifference() {
-        ClusterMap before = ClusterMap.createFounding(createTopology(1000, 1024, 3), KEY);
+        ClusterMap before = ClusterMap.createBootstrap(createTopology(1000, 1024, 3), KEY);
         byte[] encoded = ClusterMapCodec.encode(
                 before.withVersion(1).withTopology(Topologies.setState(before.topology(), 5, State.DEAD)));
         MapSections known = MapSections.splitMap(ClusterMapCodec.encode(before));
@@ -89,7 +89,7 @@ class ClusterMapTest {
 
     @Test
     void threeThousandNodesTakeLessThanQuarterOfOneItem() {
-        byte[] encoded = ClusterMapCodec.encode(ClusterMap.createFounding(createTopology(1000, 1024, 5), KEY));
+        byte[] encoded = ClusterMapCodec.encode(ClusterMap.createBootstrap(createTopology(1000, 1024, 5), KEY));
         assertThat(encoded.length).isLessThan(100 << 10);
     }
 

@@ -15,14 +15,16 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import wold.placement.map.AccessKey;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.ControlMessage;
-import wold.placement.map.MapCache;
-import wold.placement.map.MapFiles;
-import wold.placement.map.MapStatus;
-import wold.placement.map.PlacementSettings;
-import wold.placement.map.Seed;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.ControlMessage;
+import wold.metadata.MapCache;
+import wold.metadata.MapFiles;
+import wold.metadata.MapStatus;
+import wold.metadata.PlacementSettings;
+import wold.metadata.Seed;
 import wold.raft.ReplicaStatus;
 import wold.raft.log.Configuration;
 import wold.routing.LocalReplicas;
@@ -30,15 +32,13 @@ import wold.routing.Member;
 import wold.routing.ShardRouter;
 import wold.routing.Topologies;
 import wold.routing.Topology;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.Clock;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
 import wold.runtime.ResourceMeter;
+import wold.time.Clock;
 
 /**
  * Real {@link PlacementHost}s over a fake data plane: the first running candidate leads each shard, its configuration
@@ -69,13 +69,13 @@ final class ControlPlaneCluster implements Clock {
     long messageCount;
     final Set<Integer> metadataSenderIds = new HashSet<>();
 
-    private final ClusterMap foundingMap;
+    private final ClusterMap bootstrapMap;
     private final SortedMap<Integer, FakeNode> runningNodes = new TreeMap<>();
     private List<Runnable> tasks = new ArrayList<>();
     private long nowMillis;
 
     ControlPlaneCluster(int nodesPerSite, int shardCount) {
-        foundingMap = ClusterMap.createFounding(Topologies.createTopology(nodesPerSite, shardCount, 3), INITIAL_KEY);
+        bootstrapMap = ClusterMap.createBootstrap(Topologies.createTopology(nodesPerSite, shardCount, 3), INITIAL_KEY);
         Topologies.createMembers(nodesPerSite).forEach(this::startNode);
     }
 
@@ -187,7 +187,7 @@ final class ControlPlaneCluster implements Clock {
                     ControlPlaneCluster.this::runLater,
                     FaultInjector.NONE);
             var files = new MapFiles(diskByNodeId.computeIfAbsent(self.id(), _ -> new FakeDisk()), Runnable::run);
-            var cache = new MapCache(foundingMap, seeds, files, this);
+            var cache = new MapCache(bootstrapMap, seeds, files, this);
             var router = new ShardRouter(
                     self, cache.getMap().topology(), clock, this::isSuspected, this::getRoundTripNanos, this);
             var collaborators = new PlacementHost.Collaborators(
@@ -290,7 +290,7 @@ final class ControlPlaneCluster implements Clock {
         public void endMessage() {}
 
         @Override
-        public void sendFrame(int lane, int nodeId, byte[] array, int length) {
+        public void sendFrame(int pool, int nodeId, byte[] array, int length) {
             throw new UnsupportedOperationException();
         }
 

@@ -13,14 +13,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.catalog.Catalog;
 import wold.item.ConflictMode;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
-import wold.placement.catalog.Catalog;
-import wold.runtime.ClusterClock;
+import wold.time.ClusterClock;
 
 class ItemExpiryTest {
     private static final long YEAR_SECONDS = 365 * 86_400;

@@ -13,19 +13,19 @@ import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
 import wold.item.Items;
 import wold.item.KeySchema;
-import wold.placement.map.AccessKey;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.ClusterMapCodec;
-import wold.placement.map.MapChange;
-import wold.placement.map.MapStatus;
-import wold.placement.map.MetadataClient;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.ClusterMapCodec;
+import wold.metadata.MapChange;
+import wold.metadata.MapStatus;
+import wold.metadata.MetadataClient;
 import wold.routing.Topologies;
 import wold.routing.Topology;
 
 /** The most shards and replicas, after moves have shuffled their placement. */
 class LargeMapTest {
     private static final ClusterMap MAP =
-            ClusterMap.createFounding(createShuffledTopology(), ControlPlaneCluster.INITIAL_KEY);
+            ClusterMap.createBootstrap(createShuffledTopology(), ControlPlaneCluster.INITIAL_KEY);
 
     @Test
     void acceptsAKeyWhateverThePlacementTakes() {

@@ -6,7 +6,7 @@ import static wold.routing.Topologies.createMember;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import wold.placement.map.PlacementSettings;
+import wold.metadata.PlacementSettings;
 import wold.routing.NodeEntry;
 import wold.routing.Topologies;
 import wold.routing.Topology;

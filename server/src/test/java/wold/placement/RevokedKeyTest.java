@@ -11,16 +11,16 @@ import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
-import wold.placement.catalog.Catalog;
-import wold.placement.map.AccessKey;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.ClusterMapCodec;
-import wold.placement.map.MapCache;
-import wold.placement.map.MapFiles;
-import wold.placement.map.MapSections;
-import wold.placement.map.MapStatus;
+import wold.catalog.Catalog;
+import wold.codec.ByteWriter;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.ClusterMapCodec;
+import wold.metadata.MapCache;
+import wold.metadata.MapFiles;
+import wold.metadata.MapSections;
+import wold.metadata.MapStatus;
 import wold.routing.Topologies;
-import wold.runtime.ByteWriter;
 
 class RevokedKeyTest {
     private final ControlPlaneCluster cluster = new ControlPlaneCluster(2, 8);
@@ -102,7 +102,7 @@ class RevokedKeyTest {
     void refusesToStartWithAnEditedSecret() {
         cluster.awaitStatus(
                 callback -> catalog.createTable(CatalogTest.createDefinition("events", false, null), callback));
-        ClusterMap edited = ClusterMap.createFounding(
+        ClusterMap edited = ClusterMap.createBootstrap(
                 Topologies.createTopology(2, 8, 3), new AccessKey("initial", "edited", true, true));
         var files = new MapFiles(cluster.diskByNodeId.get(6), Runnable::run);
 

@@ -3,7 +3,7 @@ package wold.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.LoopStorage.Pressure;
 
 class BacklogRefusalTest {

@@ -6,30 +6,30 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.ShardStore;
 
 /** Sums and hashes its commands, and checks every event against what the other replicas of the shard have done. */
-final class CheckedStateMachine implements StateMachine {
+public final class CheckedStateMachine implements StateMachine {
     private static final byte[] STATE_KEY = {0, 0, 0, 0, 1};
     private static final int ROW_COUNT = 16;
 
     /** What all replicas of a shard must agree on. */
-    static final class History {
-        final Map<Long, Long> hashByIndex = new HashMap<>();
+    public static final class History {
+        public final Map<Long, Long> hashByIndex = new HashMap<>();
         final Map<Long, Integer> leaderByTerm = new HashMap<>();
-        long maxCommittedIndex;
-        long confirmedReadCount;
+        public long maxCommittedIndex;
+        public long confirmedReadCount;
     }
 
     private record Read(long round, long lastIndex, long requiredIndex) {}
 
-    final Replica replica;
+    public final Replica replica;
     boolean isServing;
     boolean watchesCommits = true;
     long hash;
-    long commandCount;
+    public long commandCount;
 
     int progressCount;
 
@@ -46,12 +46,12 @@ final class CheckedStateMachine implements StateMachine {
         this.history = history;
     }
 
-    long appendCommand(long value, int paddingBytes, boolean isUrgent) {
+    public long appendCommand(long value, int paddingBytes, boolean isUrgent) {
         replica.beginEntry().writeLong(value).writeBytes(new byte[paddingBytes]);
         return replica.endEntry(isUrgent);
     }
 
-    void startRead() {
+    public void startRead() {
         reads.add(new Read(replica.requestConfirmation(), replica.getLastIndex(), history.maxCommittedIndex));
         onProgress();
     }

@@ -6,13 +6,13 @@ import java.util.function.Consumer;
 import wold.runtime.ScratchFile;
 
 /** A scratch file in memory. Operations take effect at once, and {@code callbackExecutor} delays their callbacks. */
-final class FakeScratchFile implements ScratchFile {
+public final class FakeScratchFile implements ScratchFile {
     byte[] content = {};
     long freeDiskBytes = Long.MAX_VALUE;
 
     private final Executor callbackExecutor;
 
-    FakeScratchFile(Executor callbackExecutor) {
+    public FakeScratchFile(Executor callbackExecutor) {
         this.callbackExecutor = callbackExecutor;
     }
 

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.node.process.Listener;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 import wold.runtime.KeyRange;
 import wold.runtime.LoopStorage;
 import wold.runtime.Row;
@@ -20,17 +20,17 @@ import wold.runtime.ShardStore;
 import wold.runtime.SizeEstimate;
 
 /** One process's storage in memory. Only what it puts into its {@link Disk} survives a crash. */
-final class FakeStorage implements LoopStorage {
+public final class FakeStorage implements LoopStorage {
     record WalRecord(int shard, byte[] body) {}
 
-    static final class Disk {
+    public static final class Disk {
         final List<WalRecord> records = new ArrayList<>();
         /** The maps are never modified. */
         final Map<Integer, NavigableMap<byte[], byte[]>> rowsByShard = new HashMap<>();
 
-        long identity;
+        public long identity;
 
-        Disk copy() {
+        public Disk copy() {
             var copy = new Disk();
             copy.records.addAll(records);
             copy.rowsByShard.putAll(rowsByShard);
@@ -39,8 +39,8 @@ final class FakeStorage implements LoopStorage {
     }
 
     final FakeScratchFile scratchFile;
-    Pressure pressure = Pressure.NONE;
-    int reservePercent = 100;
+    public Pressure pressure = Pressure.NONE;
+    public int reservePercent = 100;
     long reserveBytes = 16 << 20;
     long deletionCount;
     boolean canOpenSnapshot = true;
@@ -166,7 +166,7 @@ final class FakeStorage implements LoopStorage {
         persistRecords(node.cluster.random.nextInt(unsyncedRecords.size() + 1));
     }
 
-    void startCheckpoint() {
+    public void startCheckpoint() {
         if (isCheckpointing) {
             return;
         }

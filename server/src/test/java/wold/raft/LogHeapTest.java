@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.raft.log.RaftLog;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 
 /** The heap that a log takes after a replay and during a catch-up. */
 class LogHeapTest {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.raft.log.RaftLog;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 
 class LogMemoryTest {
     @Test

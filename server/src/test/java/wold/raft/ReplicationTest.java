@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 
 class ReplicationTest {
     private final TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.LoopStorage.Pressure;
 
 /** The leader's messages to node 3 share one FIFO queue, in which only snapshot chunks and large appends take time. */

@@ -6,10 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import wold.codec.ByteWriter;
 import wold.raft.log.RaftLog;
 import wold.raft.log.SpillRing;
 import wold.raft.log.SpilledLog;
-import wold.runtime.ByteWriter;
 
 /** The load appends 650 bytes/s to a log that holds 600 bytes in memory and 9,600 on disk. */
 class SpilledLogTest {

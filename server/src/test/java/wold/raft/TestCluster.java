@@ -19,9 +19,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Raft hosts on a simulated network and clock. Node {@code n} is in site {@code n % 3}. */
-final class TestCluster implements ShardPlacement {
+public final class TestCluster implements ShardPlacement {
     /** Limits so low that a few dozen entries cause flow control, compaction and snapshots. */
-    static final RaftSettings SMALL_SETTINGS = new RaftSettings(
+    public static final RaftSettings SMALL_SETTINGS = new RaftSettings(
             RaftSettings.DEFAULT.lazyDelayNanos(),
             RaftSettings.DEFAULT.applyIntervalNanos(),
             RaftSettings.DEFAULT.retryNanos(),
@@ -35,32 +35,32 @@ final class TestCluster implements ShardPlacement {
             3,
             1);
 
-    record Envelope(int senderId, int targetId, int shard, int type, byte[] body) {}
+    public record Envelope(int senderId, int targetId, int shard, int type, byte[] body) {}
 
     private record Event(long dueNanos, long sequence, Runnable action) {}
 
-    final SplittableRandom random;
+    public final SplittableRandom random;
     final int shardCount;
     final RaftSettings settings;
-    final List<TestNode> nodes = new ArrayList<>();
+    public final List<TestNode> nodes = new ArrayList<>();
     /** Nodes in this set reach only each other. */
-    final Set<Integer> isolatedNodeIds = new HashSet<>();
+    public final Set<Integer> isolatedNodeIds = new HashSet<>();
 
     final Map<Integer, Long> messageCountByType = new HashMap<>();
-    final Set<Integer> removedNodeIds = new HashSet<>();
+    public final Set<Integer> removedNodeIds = new HashSet<>();
     /** Whether the operator still repeats the order to found the shards. */
-    boolean isFounding = true;
+    boolean isBootstrap = true;
 
     long nowNanos;
-    long roundTripMillis = 80;
+    public long roundTripMillis = 80;
     long tickIntervalNanos = MILLISECONDS.toNanos(5);
     LongSupplier diskDelayNanos = () -> MILLISECONDS.toNanos(1);
     LongSupplier jitterNanos = () -> 0;
-    Predicate<Envelope> isLost = _ -> false;
+    public Predicate<Envelope> isLost = _ -> false;
     double duplicateProbability;
     long placementVersion;
-    int[] desiredVoters;
-    List<Integer> leaderPreference;
+    public int[] desiredVoters;
+    public List<Integer> leaderPreference;
 
     private final int[] initialVoters;
     private final Map<Integer, CheckedStateMachine.History> histories = new HashMap<>();
@@ -69,7 +69,7 @@ final class TestCluster implements ShardPlacement {
     private long eventCount;
     private List<List<Integer>> versionedPlacement;
 
-    TestCluster(long seed, int voterCount, int nodeCount, int shardCount, RaftSettings settings) {
+    public TestCluster(long seed, int voterCount, int nodeCount, int shardCount, RaftSettings settings) {
         this.random = new SplittableRandom(seed);
         this.shardCount = shardCount;
         this.settings = settings;
@@ -80,7 +80,7 @@ final class TestCluster implements ShardPlacement {
     }
 
     /** Returns a cluster in which node 1 serves every shard and no replica is recovering. */
-    static TestCluster startCluster(int voterCount, int nodeCount, int shardCount, RaftSettings settings) {
+    public static TestCluster startCluster(int voterCount, int nodeCount, int shardCount, RaftSettings settings) {
         var cluster = new TestCluster(1, voterCount, nodeCount, shardCount, settings);
         cluster.nodes.forEach(TestNode::start);
         cluster.runUntil(2_000, cluster::hasConverged);
@@ -88,11 +88,11 @@ final class TestCluster implements ShardPlacement {
         return cluster;
     }
 
-    TestNode getNode(int nodeId) {
+    public TestNode getNode(int nodeId) {
         return nodes.get(nodeId - 1);
     }
 
-    CheckedStateMachine.History getHistory(int shard) {
+    public CheckedStateMachine.History getHistory(int shard) {
         return histories.computeIfAbsent(shard, _ -> new CheckedStateMachine.History());
     }
 
@@ -115,7 +115,7 @@ final class TestCluster implements ShardPlacement {
         }
     }
 
-    void runFor(long millis) {
+    public void runFor(long millis) {
         long endNanos = nowNanos + MILLISECONDS.toNanos(millis);
         while (!events.isEmpty() && events.element().dueNanos() <= endNanos) {
             Event event = events.remove();
@@ -126,7 +126,7 @@ final class TestCluster implements ShardPlacement {
     }
 
     /** Fails unless {@code condition} holds within {@code timeoutMillis} of simulated time. */
-    void runUntil(long timeoutMillis, BooleanSupplier condition) {
+    public void runUntil(long timeoutMillis, BooleanSupplier condition) {
         for (long elapsedMillis = 0; !condition.getAsBoolean(); elapsedMillis += 5) {
             if (elapsedMillis >= timeoutMillis) {
                 throw new AssertionError(
@@ -137,7 +137,7 @@ final class TestCluster implements ShardPlacement {
     }
 
     /** Returns the serving leader with the highest term, or null. */
-    TestNode findLeader(int shard) {
+    public TestNode findLeader(int shard) {
         return nodes.stream()
                 .filter(node -> node.stateMachines.containsKey(shard) && node.stateMachines.get(shard).isServing)
                 .max(Comparator.comparingLong(
@@ -145,20 +145,20 @@ final class TestCluster implements ShardPlacement {
                 .orElse(null);
     }
 
-    boolean isEveryShardServedBy(Integer... nodeIds) {
+    public boolean isEveryShardServedBy(Integer... nodeIds) {
         return IntStream.range(0, shardCount)
                 .mapToObj(this::findLeader)
                 .allMatch(leader -> leader != null && List.of(nodeIds).contains(leader.nodeId));
     }
 
-    void runUnderLoad(int millis) {
+    public void runUnderLoad(int millis) {
         for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 20) {
             appendCommands(1);
             runFor(20);
         }
     }
 
-    void appendCommands(int commandCount) {
+    public void appendCommands(int commandCount) {
         appendCommands(commandCount, 0);
     }
 
@@ -172,7 +172,7 @@ final class TestCluster implements ShardPlacement {
     }
 
     /** Returns whether exactly the desired voters have replicas, all of them current, under the preferred leader. */
-    boolean hasConverged() {
+    public boolean hasConverged() {
         List<Integer> desired = Arrays.stream(desiredVoters).sorted().boxed().toList();
         if (!isEveryShardServedBy(
                 leaderPreference.stream().filter(desired::contains).findFirst().orElseThrow())) {

@@ -6,31 +6,32 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.Clock;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.raft.recovery.RollbackDetector;
 import wold.runtime.CommitWitness;
 import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
+import wold.time.Clock;
 
 /** A node of a {@link TestCluster}, with one loop. */
-final class TestNode implements Outbox, PeerStatus, Clock {
+public final class TestNode implements Outbox, PeerStatus, Clock {
     private static final class InjectedCrash extends RuntimeException {}
 
     final TestCluster cluster;
-    final int nodeId;
-    final Map<Integer, CheckedStateMachine> stateMachines = new HashMap<>();
-    FakeStorage.Disk disk = new FakeStorage.Disk();
-    FakeStorage storage;
+    public final int nodeId;
+    public final Map<Integer, CheckedStateMachine> stateMachines = new HashMap<>();
+    public FakeStorage.Disk disk = new FakeStorage.Disk();
+    public FakeStorage storage;
     /** Null while the process is down. */
-    RaftHost host;
+    public RaftHost host;
 
-    CommitWitness witness;
-    DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
-    boolean isDiskStalled;
-    long suspicionDelayMillis = 300;
+    public CommitWitness witness;
+    public DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
+    public boolean isDiskStalled;
+    public long suspicionDelayMillis = 300;
     long taskDelayNanos;
     long falseSuspicionEndNanos;
     int remainingFaultPointsBeforeCrash = -1;
@@ -57,13 +58,13 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     }
 
     /** Stands for a reboot too, after which the node cannot prove that its disk is current. */
-    void replaceDisk(FakeStorage.Disk newDisk) {
+    public void replaceDisk(FakeStorage.Disk newDisk) {
         crash();
         disk = newDisk;
         disk.identity = cluster.random.nextLong() | 1;
     }
 
-    void start() {
+    public void start() {
         rollbackDetector = new RollbackDetector(this, incarnation << Integer.SIZE);
         startHost();
     }
@@ -72,7 +73,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
      * Returns the action that resumes the node from this moment as a memory snapshot does: with this disk,
      * disk identity and witness, and with the clock stamps that it knows.
      */
-    Runnable takeSnapshot() {
+    public Runnable takeSnapshot() {
         FakeStorage.Disk copiedDisk = disk.copy();
         copiedDisk.identity = disk.identity;
         byte[] copiedWitness = witness.encodeRecords();
@@ -93,7 +94,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
      * Saves the running process with its roles, and crashes it before its next sync. Returns the action that replaces
      * the node's state with the saved one.
      */
-    Runnable saveAndCrashProcess() {
+    public Runnable saveAndCrashProcess() {
         RaftHost savedHost = host;
         FakeStorage savedStorage = storage;
         FakeStorage.Disk savedDisk = disk;
@@ -123,7 +124,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
     }
 
     /** Returns the action that resumes the process. With {@code stopsClock}, the whole machine is suspended. */
-    Runnable pauseProcess(boolean stopsClock) {
+    public Runnable pauseProcess(boolean stopsClock) {
         long pauseNanos = getNanos();
         var tasks = new ArrayList<Runnable>();
         pausedTasks = tasks;
@@ -165,7 +166,7 @@ final class TestNode implements Outbox, PeerStatus, Clock {
         scheduleTask(cluster.random.nextLong(MILLISECONDS.toNanos(5)), this::tick);
     }
 
-    void crash() {
+    public void crash() {
         if (host != null) {
             storage.crash();
             host = null;
@@ -173,16 +174,16 @@ final class TestNode implements Outbox, PeerStatus, Clock {
         }
     }
 
-    ReplicaStatus getStatus(int shard) {
+    public ReplicaStatus getStatus(int shard) {
         return host == null ? null : host.getStatus(shard);
     }
 
-    void deliverMessage(TestCluster.Envelope envelope) {
+    public void deliverMessage(TestCluster.Envelope envelope) {
         runIteration(() -> host.handleMessage(
                 envelope.senderId(), envelope.shard(), envelope.type(), new ByteReader(envelope.body())));
     }
 
-    void runIteration(Runnable task) {
+    public void runIteration(Runnable task) {
         if (host == null) {
             return;
         }
@@ -216,8 +217,8 @@ final class TestNode implements Outbox, PeerStatus, Clock {
 
     private void tick() {
         scheduleTask(cluster.tickIntervalNanos, this::tick);
-        if (cluster.isFounding && nodeId <= cluster.getInitialVoters(0).length) {
-            cluster.isFounding = host.foundShards(cluster.shardCount) > 0;
+        if (cluster.isBootstrap && nodeId <= cluster.getInitialVoters(0).length) {
+            cluster.isBootstrap = host.bootstrapShards(cluster.shardCount) > 0;
         }
         host.tick();
     }

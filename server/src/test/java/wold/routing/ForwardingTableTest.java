@@ -162,7 +162,7 @@ class ForwardingTableTest {
     }
 
     private void createTables(List<Member> members) {
-        Topology topology = Topology.createFounding(members, 1024, 3);
+        Topology topology = Topology.createBootstrap(members, 1024, 3);
         for (Member member : members) {
             tableByNodeId.put(
                     member.id(),

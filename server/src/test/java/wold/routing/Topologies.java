@@ -26,7 +26,7 @@ public final class Topologies {
     }
 
     public static Topology createTopology(int nodesPerSite, int shardCount, int replicaCount) {
-        return Topology.createFounding(createMembers(nodesPerSite), shardCount, replicaCount);
+        return Topology.createBootstrap(createMembers(nodesPerSite), shardCount, replicaCount);
     }
 
     public static Topology setState(Topology topology, int nodeId, NodeEntry.State state) {

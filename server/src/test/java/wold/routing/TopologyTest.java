@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class TopologyTest {
     @Test
-    void foundingLayoutIgnoresOrderOfFounders() {
-        Topology reversed = Topology.createFounding(createMembers(4).reversed(), 64, 3);
+    void bootstrapLayoutIgnoresOrderOfFounders() {
+        Topology reversed = Topology.createBootstrap(createMembers(4).reversed(), 64, 3);
         assertThat(reversed.copyReplicas())
                 .isDeepEqualTo(createTopology(4, 64, 3).copyReplicas());
     }
@@ -67,7 +67,7 @@ class TopologyTest {
     void sitesOfUnequalSizeHaveEvenSharesAndFewReplicaPeers() {
         List<Member> members = createMembers(10);
         members.removeIf(member -> member.site().equals("c") && member.id() > 12);
-        Topology topology = Topology.createFounding(members, 1024, 3);
+        Topology topology = Topology.createBootstrap(members, 1024, 3);
         for (Member member : members) {
             boolean isSmallSite = member.site().equals("c");
             List<int[]> replicaSets = IntStream.rangeClosed(0, 1024)
@@ -88,16 +88,16 @@ class TopologyTest {
     void rejectsInvalidCreationSettingsByName() {
         List<Member> members = createMembers(1);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> Topology.createFounding(members.subList(0, 2), 8, 3))
+                .isThrownBy(() -> Topology.createBootstrap(members.subList(0, 2), 8, 3))
                 .withMessageContaining("exactly 3 sites");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> Topology.createFounding(members, 8, 5))
+                .isThrownBy(() -> Topology.createBootstrap(members, 8, 5))
                 .withMessageContaining("2 founders that hold shards in site=a");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> Topology.createFounding(members, 65_535, 3))
+                .isThrownBy(() -> Topology.createBootstrap(members, 65_535, 3))
                 .withMessageContaining("shardCount=65535");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> Topology.createFounding(List.of(createMember("a", 0), createMember("a", 0)), 8, 3))
+                .isThrownBy(() -> Topology.createBootstrap(List.of(createMember("a", 0), createMember("a", 0)), 8, 3))
                 .withMessageContaining("repeats");
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> new Member(1, "a 0", "a", "127.0.0.1:1", "http://127.0.0.1:2"))

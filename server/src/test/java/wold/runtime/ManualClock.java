@@ -1,6 +1,7 @@
 package wold.runtime;
 
 import java.util.concurrent.TimeUnit;
+import wold.time.Clock;
 
 /** A clock that advances only when a test changes {@link #nowNanos}. */
 public final class ManualClock implements Clock {

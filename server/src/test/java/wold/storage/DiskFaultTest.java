@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import wold.runtime.DecodingException;
+import wold.codec.DecodingException;
 import wold.runtime.DiskTrust;
 import wold.runtime.KeyRange;
 import wold.runtime.LoopStorage.Pressure;
@@ -388,7 +388,7 @@ class DiskFaultTest {
     }
 
     @Test
-    void reclaimsReplacedGenerationAndDiscardedTable() {
+    void reclaimsReplacedStoreVersionAndDiscardedTable() {
         runNode(node -> {
             node.getStore(0).put(KEY, new byte[1]);
             node.getStore(0).put(new byte[] {0, 0, 0, 3}, new byte[1]);
@@ -566,7 +566,7 @@ class DiskFaultTest {
         assertThat(countShardRows()).isZero();
     }
 
-    /** Counts the rows of all generations. */
+    /** Counts the rows of all store versions. */
     private long countShardRows() {
         try (StorageTestNode node = new StorageTestNode(root, 0)) {
             long rowCount = 0;

@@ -15,14 +15,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import wold.runtime.ByteReader;
-import wold.runtime.Clock;
+import wold.codec.ByteReader;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
+import wold.time.Clock;
 
 /** Runs the production environment, with its threads and native memory; the test's thread is the loop. */
 class FileStorageTest implements Clock, LoopStorage.Listener {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 import wold.runtime.Row;
 import wold.runtime.StorageException;
 import wold.storage.format.EngineLayout;
@@ -22,10 +22,10 @@ import wold.storage.format.Envelope;
 /** Covers what the archive of {@code UpgradeTest} lacks: an installed snapshot, and a conversion that fails midway. */
 class Format1ConversionTest {
     private static final int ROW_COUNT = 200;
-    private static final int LIVE_GENERATION = 1;
+    private static final int LIVE_STORE_VERSION = 1;
 
     @Test
-    void repeatsAnInterruptedConversionAndKeepsOnlyTheLiveGeneration(@TempDir Path root) throws IOException {
+    void repeatsAnInterruptedConversionAndKeepsOnlyTheLiveStoreVersion(@TempDir Path root) throws IOException {
         long lineage;
         try (StorageTestNode node = new StorageTestNode(root, 1)) {
             node.commitRecords("first");
@@ -41,13 +41,13 @@ class Format1ConversionTest {
                 createAttribute(0, new byte[0], lineage),
                 createAttribute(1, new byte[0], 1, 1),
                 createAttribute(2, new byte[0], 1),
-                createAttribute(3, EngineLayout.createPrefix(0, 0), LIVE_GENERATION)));
-        for (byte generation = 0; generation < 3; generation++) {
+                createAttribute(3, EngineLayout.createPrefix(0, 0), LIVE_STORE_VERSION)));
+        for (byte storeVersion = 0; storeVersion < 3; storeVersion++) {
             for (int index = 0; index < ROW_COUNT; index++) {
                 byte[] key = {0, 0, 0, 2, (byte) index};
                 rows.add(new Row(
-                        EngineLayout.prependPrefix(EngineLayout.createPrefix(0, generation), key),
-                        new byte[] {generation}));
+                        EngineLayout.prependPrefix(EngineLayout.createPrefix(0, storeVersion), key),
+                        new byte[] {storeVersion}));
             }
         }
         assertThatThrownBy(() -> startNode(root, consumer -> {
@@ -58,7 +58,7 @@ class Format1ConversionTest {
         startNode(root, rows::forEach).close();
         try (StorageTestNode node = new StorageTestNode(root, 3)) {
             assertThat(node.getReplayedTexts()).containsExactly("first");
-            assertThat(node.readRows(0)).hasSize(ROW_COUNT).allMatch(row -> row.value()[0] == LIVE_GENERATION);
+            assertThat(node.readRows(0)).hasSize(ROW_COUNT).allMatch(row -> row.value()[0] == LIVE_STORE_VERSION);
             assertThat(node.disk.listFiles())
                     .filteredOn(name -> name.matches("(rows|manifest)-.*"))
                     .hasSize(2);

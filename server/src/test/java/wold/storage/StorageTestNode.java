@@ -13,8 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import wold.runtime.ByteReader;
-import wold.runtime.Clock;
+import wold.codec.ByteReader;
 import wold.runtime.KeyRange;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -25,6 +24,7 @@ import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
 import wold.storage.file.FileDisk;
 import wold.storage.file.MappedMarker;
+import wold.time.Clock;
 
 /** Storage on real files, whose tasks run on the test's thread in a seeded order. Closing it is a crash. */
 public final class StorageTestNode implements AutoCloseable, Clock {

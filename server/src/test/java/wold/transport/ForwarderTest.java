@@ -169,7 +169,7 @@ class ForwarderTest {
         }
 
         @Override
-        public int[] listDetourRelays(int destinationId) {
+        public int[] listFallbackRouteRelays(int destinationId) {
             return new int[0];
         }
 
@@ -189,9 +189,9 @@ class ForwarderTest {
         }
 
         @Override
-        public void sendFrame(int lane, int receiverId, byte[] array, int length) {
-            dataFrameCount += lane == PROBE_LANE ? 0 : 1;
-            probeFrameCount += lane == PROBE_LANE ? 1 : 0;
+        public void sendFrame(int pool, int receiverId, byte[] array, int length) {
+            dataFrameCount += pool == PROBE_POOL ? 0 : 1;
+            probeFrameCount += pool == PROBE_POOL ? 1 : 0;
             if (receiverId != isolatedId) {
                 endpoints.get(receiverId - 1).transport.receiveFrame(nodeId, Arrays.copyOf(array, length));
             }

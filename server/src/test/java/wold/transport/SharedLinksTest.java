@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 import wold.runtime.ManualClock;
 import wold.runtime.Outbox;
 import wold.runtime.PriorityTask;

@@ -65,8 +65,8 @@ final class TransportPair {
         }
 
         @Override
-        public void sendFrame(int lane, int receiverId, byte[] array, int length) {
-            if (lane == PROBE_LANE) {
+        public void sendFrame(int pool, int receiverId, byte[] array, int length) {
+            if (pool == PROBE_POOL) {
                 probeFrameCount++;
             } else {
                 dataFrameCount++;

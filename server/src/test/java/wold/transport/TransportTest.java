@@ -9,8 +9,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wold.runtime.ByteWriter;
-import wold.runtime.DecodingException;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.transport.TransportPair.Delivery;
 
 class TransportTest {

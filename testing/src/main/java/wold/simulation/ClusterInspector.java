@@ -12,18 +12,18 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import wold.placement.map.ClusterMap;
+import wold.metadata.ClusterMap;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
 import wold.transaction.support.TransactionStatistics;
 
 /** Looks into the running nodes, without changing them: to check invariants, to aim faults and to detect the end. */
-final class ClusterInspector {
+public final class ClusterInspector {
     private static final long CHECK_INTERVAL_NANOS = 50 * MILLISECOND;
 
     /** A replica and the loop that owns it. */
-    record Replica(SimulatedLoop loop, ReplicaStatus status) {
-        SimulatedMachine getMachine() {
+    public record Replica(SimulatedLoop loop, ReplicaStatus status) {
+        public SimulatedMachine getMachine() {
             return loop.process.machine;
         }
     }
@@ -42,7 +42,7 @@ final class ClusterInspector {
     }
 
     /** From now on, a replica of this machine may leave recovery only with all entries that have been applied so far. */
-    void recordErasedDisk(SimulatedMachine machine) {
+    public void recordErasedDisk(SimulatedMachine machine) {
         requiredIndexesByNodeId.put(machine.getId(), appliedIndexByShard.clone());
     }
 
@@ -50,7 +50,7 @@ final class ClusterInspector {
      * The copy may hold all that the node has ever acknowledged, which undoes an erasure. So the requirement of {@link
      * #recordErasedDisk} applies only to the replicas that are then seen in recovery.
      */
-    void recordRestoredDisk(SimulatedMachine machine) {
+    public void recordRestoredDisk(SimulatedMachine machine) {
         requiredIndexesByNodeId.put(machine.getId(), new long[appliedIndexByShard.length]);
         restoreIndexesByNodeId.put(machine.getId(), appliedIndexByShard.clone());
     }
@@ -71,7 +71,7 @@ final class ClusterInspector {
         cluster.scheduler.scheduleTask(CHECK_INTERVAL_NANOS, this::scheduleInvariantChecks);
     }
 
-    List<Replica> listReplicas(int shard) {
+    public List<Replica> listReplicas(int shard) {
         var replicas = new ArrayList<Replica>();
         for (SimulatedLoop loop : cluster.listLoops()) {
             if (loop.ownsShard(shard)) {
@@ -84,8 +84,7 @@ final class ClusterInspector {
         return replicas;
     }
 
-    @Nullable
-    SimulatedMachine findLeader(int shard) {
+    public @Nullable SimulatedMachine findLeader(int shard) {
         return findLeader(listReplicas(shard)).map(Replica::getMachine).orElse(null);
     }
 
@@ -96,14 +95,14 @@ final class ClusterInspector {
     }
 
     /** Returns whether every machine runs on a sound disk and every replica has proven its state. */
-    boolean isEveryReplicaCurrent() {
+    public boolean isEveryReplicaCurrent() {
         return cluster.listMachines(machine -> !machine.isRunning() || machine.disk.isDamaged())
                         .isEmpty()
                 && findUnsettledShard(false).isEmpty();
     }
 
     /** Returns whether every running replica has recorded a position in its machine's witness. */
-    boolean isEveryShardWitnessed() {
+    public boolean isEveryShardWitnessed() {
         return IntStream.rangeClosed(0, cluster.settings.shardCount())
                 .allMatch(shard -> listReplicas(shard).stream()
                         .allMatch(replica ->
@@ -156,7 +155,7 @@ final class ClusterInspector {
         return findUnsettledShard(true);
     }
 
-    long sumStatistic(ToLongFunction<TransactionStatistics> statistic) {
+    public long sumStatistic(ToLongFunction<TransactionStatistics> statistic) {
         return cluster.listLoops().stream()
                 .map(loop -> loop.getNodeLoop().getTransactions().getStatistics())
                 .mapToLong(statistic)

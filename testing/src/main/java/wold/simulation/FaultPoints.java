@@ -6,9 +6,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the named steps that processes reach, and injects a fault at one of them on request. */
-final class FaultPoints {
+public final class FaultPoints {
     /** Decides whether to inject the armed fault at this hit. */
-    interface Trigger {
+    public interface Trigger {
         boolean isTriggered(SimulatedMachine machine, String faultPoint, long hitCount);
     }
 
@@ -23,15 +23,15 @@ final class FaultPoints {
     }
 
     /** Injects {@code fault} once, into the machine that sets off {@code trigger}. Replaces any earlier request. */
-    void armFault(Trigger trigger, Consumer<SimulatedMachine> fault) {
+    public void armFault(Trigger trigger, Consumer<SimulatedMachine> fault) {
         armedFault = new ArmedFault(trigger, fault);
     }
 
-    void disarmFault() {
+    public void disarmFault() {
         armedFault = null;
     }
 
-    boolean isArmed() {
+    public boolean isArmed() {
         return armedFault != null;
     }
 

@@ -27,7 +27,7 @@ import wold.runtime.KeyRange;
 import wold.transaction.protocol.Operation;
 
 /** Translates between the history's list-append model and items, keys and write programs. */
-final class ItemModel {
+public final class ItemModel {
     private record Key(KeySchema schema, Map<String, String> attributes, byte[] encoded) {}
 
     /** Every so many writes carry a value that is large for the shrunken byte limits. */
@@ -39,7 +39,7 @@ final class ItemModel {
     private final Map<String, Key> keyByName = new HashMap<>();
     private final NavigableMap<byte[], String> nameByKey = new TreeMap<>(Arrays::compareUnsigned);
 
-    static TableDefinition createDefinition(String name) {
+    public static TableDefinition createDefinition(String name) {
         return new TableDefinition(
                 0,
                 name,
@@ -52,12 +52,12 @@ final class ItemModel {
                 ConflictMode.EXCLUSIVE);
     }
 
-    static KeyRange createTableRange(int tableId) {
+    public static KeyRange createTableRange(int tableId) {
         return new KeyRange(KeyLayout.createBound(tableId, 0, 1), KeyLayout.createBound(tableId, 1, 1));
     }
 
     /** Registers a key and returns its name in the history. */
-    String addKey(TableDefinition table, String partition, int sortIndex) {
+    public String addKey(TableDefinition table, String partition, int sortIndex) {
         var schema = new KeySchema(table);
         Map<String, String> attributes = Map.of("pk", partition, "sk", Integer.toString(sortIndex));
         var key = new Key(schema, attributes, schema.encodeKey(Items.encode(attributes)));
@@ -67,11 +67,11 @@ final class ItemModel {
         return name;
     }
 
-    byte[] getEncodedKey(String name) {
+    public byte[] getEncodedKey(String name) {
         return getKey(name).encoded();
     }
 
-    KeyRange createPartitionRange(String name) {
+    public KeyRange createPartitionRange(String name) {
         Key key = getKey(name);
         return key.schema()
                 .createPartitionRange(
@@ -79,11 +79,11 @@ final class ItemModel {
     }
 
     /** Returns the names of the registered keys in {@code range}, by encoded key. */
-    NavigableMap<byte[], String> getNames(KeyRange range) {
+    public NavigableMap<byte[], String> getNames(KeyRange range) {
         return nameByKey.subMap(range.start(), true, range.end(), false);
     }
 
-    Operation createOperation(long requestId, Mutation mutation, boolean returningItem) {
+    public Operation createOperation(long requestId, Mutation mutation, boolean returningItem) {
         Key key = getKey(mutation.key());
         byte[] keyAttributes = Items.encode(key.attributes());
         var values = new HashMap<String, Object>();
@@ -111,7 +111,7 @@ final class ItemModel {
         return new Operation(key.encoded(), compiler.compileWrite(key.schema(), action));
     }
 
-    static ItemState decodeItem(byte @Nullable [] item) {
+    public static ItemState decodeItem(byte @Nullable [] item) {
         if (item == null) {
             return ItemState.ABSENT;
         }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import wold.codec.ByteWriter;
 import wold.history.Event;
 import wold.history.ItemState;
 import wold.history.Mutation;
@@ -21,7 +22,6 @@ import wold.history.RecordedOutcome.ReasonCode;
 import wold.history.RecordedOutcome.Status;
 import wold.history.WriteRequest;
 import wold.item.Digest;
-import wold.runtime.ByteWriter;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.client.Database;
@@ -31,16 +31,16 @@ import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
 /** Calls a loop's {@link Database}, records each call in the history, and checks what one answer alone can show. */
-final class RecordingClient {
+public final class RecordingClient {
     /** A request in the model's terms and in the store's. */
-    record Write(WriteRequest request, List<Operation> operations, boolean isPlain) {}
+    public record Write(WriteRequest request, List<Operation> operations, boolean isPlain) {}
 
     private interface Recorder {
         void recordResult(long startNanos, Result result);
     }
 
-    final List<Event> events = new ArrayList<>();
-    final ItemModel model = new ItemModel();
+    public final List<Event> events = new ArrayList<>();
+    public final ItemModel model = new ItemModel();
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -53,7 +53,7 @@ final class RecordingClient {
         this.scheduler = cluster.scheduler;
     }
 
-    Write compileWrite(WriteRequest request, boolean isPlain) {
+    public Write compileWrite(WriteRequest request, boolean isPlain) {
         List<Operation> operations = request.mutations().stream()
                 .map(mutation -> model.createOperation(request.id(), mutation, isPlain))
                 .toList();
@@ -61,11 +61,11 @@ final class RecordingClient {
     }
 
     /** Returns the item as the most recently completed read saw it. */
-    ItemState getLastSeen(String key) {
+    public ItemState getLastSeen(String key) {
         return lastSeenByKey.getOrDefault(key, ItemState.ABSENT);
     }
 
-    void sendWrite(SimulatedLoop loop, Write write, Consumer<Result> callback) {
+    public void sendWrite(SimulatedLoop loop, Write write, Consumer<Result> callback) {
         WriteRequest request = write.request();
         String token = request.token();
 
@@ -114,7 +114,7 @@ final class RecordingClient {
                 isFirstAttempt ? scheduler.random.nextInt() | 1 : 0);
     }
 
-    void sendLookup(SimulatedLoop loop, String token, boolean revoking, Consumer<Result> callback) {
+    public void sendLookup(SimulatedLoop loop, String token, boolean revoking, Consumer<Result> callback) {
         Digest digest = computeDigest(token);
         firstUseNanosByToken.putIfAbsent(token, scheduler.getNanos());
         BiConsumer<Database, Consumer<Result>> call = revoking
@@ -130,7 +130,7 @@ final class RecordingClient {
                         start, scheduler.getNanos(), token, revoking, convertWriteResult(start, result))));
     }
 
-    void readItems(SimulatedLoop loop, List<String> keys, boolean allowSubset, Consumer<Result> callback) {
+    public void readItems(SimulatedLoop loop, List<String> keys, boolean allowSubset, Consumer<Result> callback) {
         List<byte[]> encodedKeys = keys.stream().map(model::getEncodedKey).toList();
         BiConsumer<Database, Consumer<Result>> call =
                 (database, answer) -> database.readItems(encodedKeys, allowSubset, answer);
@@ -152,7 +152,8 @@ final class RecordingClient {
         });
     }
 
-    void readRange(SimulatedLoop loop, KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
+    public void readRange(
+            SimulatedLoop loop, KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
         NavigableMap<byte[], String> names = descending ? model.getNames(range).descendingMap() : model.getNames(range);
         BiConsumer<Database, Consumer<Result>> call =
                 (database, answer) -> database.readRange(range, descending, maxRows, answer);
@@ -231,7 +232,7 @@ final class RecordingClient {
                 : convertResult(result);
     }
 
-    static RecordedOutcome convertResult(Result result) {
+    public static RecordedOutcome convertResult(Result result) {
         return switch (result) {
             case Result.Committed _, Result.Written _ -> Status.COMMITTED;
             case Result.Cancelled cancelled -> new RecordedOutcome.Cancelled(convertReasons(cancelled));
@@ -259,7 +260,7 @@ final class RecordingClient {
         };
     }
 
-    static Digest computeDigest(String token) {
+    public static Digest computeDigest(String token) {
         byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
         return Digest.compute(bytes, 0, bytes.length);
     }

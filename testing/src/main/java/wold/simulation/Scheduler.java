@@ -13,10 +13,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Virtual time, the event queue and the only source of randomness of one simulation. */
-final class Scheduler {
+public final class Scheduler {
     static final long MICROSECOND = 1_000;
-    static final long MILLISECOND = 1_000_000;
-    static final long SECOND = 1_000_000_000;
+    public static final long MILLISECOND = 1_000_000;
+    public static final long SECOND = 1_000_000_000;
 
     /** Far above any run that makes progress, so a message storm fails its seed and does not hang it. */
     private static final long MAX_EVENT_COUNT = 200_000_000;
@@ -32,7 +32,7 @@ final class Scheduler {
         }
     }
 
-    final SplittableRandom random;
+    public final SplittableRandom random;
     private final @Nullable PrintStream traceOutput;
     private final PriorityQueue<Task> tasks = new PriorityQueue<>();
     private final Map<String, Long> coverage = new TreeMap<>();
@@ -40,16 +40,16 @@ final class Scheduler {
     private long taskCount;
     private long traceHash;
 
-    Scheduler(long seed, @Nullable PrintStream traceOutput) {
+    public Scheduler(long seed, @Nullable PrintStream traceOutput) {
         this.random = new SplittableRandom(seed);
         this.traceOutput = traceOutput;
     }
 
-    long getNanos() {
+    public long getNanos() {
         return nowNanos;
     }
 
-    void scheduleTask(long delayNanos, Runnable action) {
+    public void scheduleTask(long delayNanos, Runnable action) {
         if (++taskCount > MAX_EVENT_COUNT) {
             throw new SimulationFailure("taskCount exceeds " + MAX_EVENT_COUNT);
         }
@@ -57,7 +57,7 @@ final class Scheduler {
     }
 
     /** Runs the tasks that are due within {@code durationNanos}. A task may call it, to model a blocked thread. */
-    void runFor(long durationNanos) {
+    public void runFor(long durationNanos) {
         long endNanos = nowNanos + durationNanos;
         for (Task task = tasks.peek(); task != null && task.dueNanos <= endNanos; task = tasks.peek()) {
             tasks.remove();
@@ -69,7 +69,7 @@ final class Scheduler {
     }
 
     /** Runs until {@code condition} holds, and fails with {@code description} after {@code timeoutNanos}. */
-    void runUntil(long timeoutNanos, BooleanSupplier condition, Supplier<String> description) {
+    public void runUntil(long timeoutNanos, BooleanSupplier condition, Supplier<String> description) {
         long deadlineNanos = nowNanos + timeoutNanos;
         while (!condition.getAsBoolean()) {
             if (nowNanos > deadlineNanos) {
@@ -80,16 +80,16 @@ final class Scheduler {
         }
     }
 
-    boolean drawChance(double probability) {
+    public boolean drawChance(double probability) {
         return probability > 0 && random.nextDouble() < probability;
     }
 
     /** Returns a value from {@code min} to {@code max} whose logarithm is uniform. */
-    long drawLogUniform(long min, long max) {
+    public long drawLogUniform(long min, long max) {
         return (long) (min * StrictMath.pow((double) max / min, random.nextDouble()));
     }
 
-    <T> T drawElement(List<T> elements) {
+    public <T> T drawElement(List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
     }
 
@@ -105,7 +105,7 @@ final class Scheduler {
         return traceOutput != null;
     }
 
-    void printTrace(Supplier<String> line) {
+    public void printTrace(Supplier<String> line) {
         if (traceOutput != null) {
             traceOutput.printf(Locale.ROOT, "%11.3f %s%n", (double) nowNanos / MILLISECOND, line.get());
         }
@@ -118,7 +118,7 @@ final class Scheduler {
     }
 
     /** Counts and traces a rare event. */
-    void recordEvent(String name, Object subject) {
+    public void recordEvent(String name, Object subject) {
         addCoverage(name, 1);
         printTrace(() -> "== " + name + " " + subject);
     }

@@ -13,6 +13,17 @@ import wold.history.Condition;
 import wold.history.Mutation;
 import wold.item.TableDefinition;
 import wold.routing.Topology;
+import wold.simulation.fault.DuplicateNodeFault;
+import wold.simulation.fault.FaultDriver;
+import wold.simulation.fault.FaultPlan;
+import wold.simulation.fault.ForeignDiskFault;
+import wold.simulation.fault.MemorySnapshotFault;
+import wold.simulation.fault.MoveDiskLossFault;
+import wold.simulation.fault.SpareMachineFault;
+import wold.simulation.workload.ConflictModeDriver;
+import wold.simulation.workload.HttpWorkload;
+import wold.simulation.workload.RandomWorkload;
+import wold.simulation.workload.SnapshotWorkload;
 import wold.transaction.support.TransactionStatistics;
 
 /** One seed: a safety phase under random faults, then a liveness phase without them, then the audit. */

@@ -11,24 +11,24 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import wold.catalog.Catalog;
 import wold.item.ConflictMode;
 import wold.item.TableDefinition;
+import wold.metadata.AccessKey;
+import wold.metadata.MapStatus;
+import wold.metadata.Seed;
 import wold.node.NodeIdentity;
-import wold.placement.catalog.Catalog;
-import wold.placement.map.AccessKey;
-import wold.placement.map.MapStatus;
-import wold.placement.map.Seed;
 import wold.raft.RaftStatistics;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.transaction.support.TransactionStatistics;
 
 /** Three sites of machines that run the production node, and the network between them. */
-final class SimulatedCluster {
+public final class SimulatedCluster {
     /** How long anything may take once faults have stopped. */
-    static final long LIVENESS_TIMEOUT_NANOS = 60 * SECOND;
+    public static final long LIVENESS_TIMEOUT_NANOS = 60 * SECOND;
 
-    static final Predicate<SimulatedMachine> ANY_MACHINE = _ -> true;
+    public static final Predicate<SimulatedMachine> ANY_MACHINE = _ -> true;
 
     private static final long RETRY_NANOS = 20 * MILLISECOND;
     static final AccessKey ACCESS_KEY = new AccessKey("simulation", "simulation", true, true);
@@ -41,20 +41,20 @@ final class SimulatedCluster {
         }
     }
 
-    final Scheduler scheduler;
-    final SimulationSettings settings;
-    final List<SimulatedMachine> machines = new ArrayList<>();
-    final SimulatedNetwork network;
-    final FaultPoints faultPoints;
+    public final Scheduler scheduler;
+    public final SimulationSettings settings;
+    public final List<SimulatedMachine> machines = new ArrayList<>();
+    public final SimulatedNetwork network;
+    public final FaultPoints faultPoints;
 
     /** Whether a background task is blocked on the stack. One at a time keeps the others from outlasting it. */
     boolean isPreempting;
 
     /** The {@code cluster_id} of the configuration. */
-    String clusterId = "simulation";
+    public String clusterId = "simulation";
 
     /** The latest time that a process has read from its wall clock. */
-    final long[] maxWallMillisBySite = new long[Topology.SITE_COUNT];
+    public final long[] maxWallMillisBySite = new long[Topology.SITE_COUNT];
 
     private final List<Member> founders;
 
@@ -72,7 +72,7 @@ final class SimulatedCluster {
         founders = machines.stream().map(machine -> machine.member).toList();
     }
 
-    SimulatedMachine addMachine(int site) {
+    public SimulatedMachine addMachine(int site) {
         var machine = new SimulatedMachine(this, machines.size() + 1, site, false);
         machines.add(machine);
         return machine;
@@ -89,17 +89,17 @@ final class SimulatedCluster {
     }
 
     /** Returns the machines that satisfy {@code filter} and are not destroyed. */
-    List<SimulatedMachine> listMachines(Predicate<SimulatedMachine> filter) {
+    public List<SimulatedMachine> listMachines(Predicate<SimulatedMachine> filter) {
         return machines.stream()
                 .filter(machine -> !machine.isDestroyed() && filter.test(machine))
                 .toList();
     }
 
-    List<SimulatedMachine> listSite(int site) {
+    public List<SimulatedMachine> listSite(int site) {
         return listMachines(machine -> machine.site == site);
     }
 
-    List<SimulatedLoop> listLoops() {
+    public List<SimulatedLoop> listLoops() {
         var loops = new ArrayList<SimulatedLoop>();
         for (SimulatedMachine machine : machines) {
             SimulatedProcess process = machine.getProcess();
@@ -111,12 +111,12 @@ final class SimulatedCluster {
     }
 
     /** Cuts a site off, and returns the action that reconnects it. */
-    Runnable isolateSite(int site) {
+    public Runnable isolateSite(int site) {
         return addPartition(new Isolation(site, scheduler.getNanos()));
     }
 
     /** Returns the action that removes the partition. */
-    Runnable addPartition(BiPredicate<SimulatedMachine, SimulatedMachine> partition) {
+    public Runnable addPartition(BiPredicate<SimulatedMachine, SimulatedMachine> partition) {
         network.partitions.add(partition);
         return () -> network.partitions.remove(partition);
     }
@@ -133,7 +133,7 @@ final class SimulatedCluster {
     }
 
     /** After the delay, passes {@code client} a random loop of a running machine, as soon as there is one. */
-    void connectClient(long delayNanos, Predicate<SimulatedMachine> filter, Consumer<SimulatedLoop> client) {
+    public void connectClient(long delayNanos, Predicate<SimulatedMachine> filter, Consumer<SimulatedLoop> client) {
         scheduler.scheduleTask(delayNanos, () -> {
             List<SimulatedLoop> loops = listLoops();
             loops.removeIf(loop -> loop.process.getRemainingPauseNanos() > 0 || !filter.test(loop.process.machine));
@@ -146,7 +146,7 @@ final class SimulatedCluster {
     }
 
     /** Repeats {@code call} through random loops until its answer is accepted, while the simulation runs. */
-    <T> void repeatCall(
+    public <T> void repeatCall(
             Predicate<SimulatedMachine> filter,
             BiConsumer<SimulatedLoop, Consumer<T>> call,
             Predicate<T> isAccepted,
@@ -164,7 +164,7 @@ final class SimulatedCluster {
     }
 
     /** Runs the simulation until {@code operation} calls back, and returns what it passes. */
-    <T> T awaitResult(Supplier<String> description, Consumer<Consumer<T>> operation) {
+    public <T> T awaitResult(Supplier<String> description, Consumer<Consumer<T>> operation) {
         var results = new ArrayList<T>();
         operation.accept(results::add);
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, () -> !results.isEmpty(), description);
@@ -172,7 +172,7 @@ final class SimulatedCluster {
     }
 
     /** Repeats a catalog call until the metadata group answers, and passes on the loop's catalog with the answer. */
-    void callCatalog(BiConsumer<Catalog, Consumer<MapStatus>> call, BiConsumer<Catalog, MapStatus> callback) {
+    public void callCatalog(BiConsumer<Catalog, Consumer<MapStatus>> call, BiConsumer<Catalog, MapStatus> callback) {
         connectClient(RETRY_NANOS, ANY_MACHINE, loop -> {
             Catalog catalog = loop.getNodeLoop().getCatalog();
             loop.startCall(answer -> call.accept(catalog, answer), MapStatus.UNAVAILABLE, status -> {
@@ -187,12 +187,12 @@ final class SimulatedCluster {
     }
 
     /** Runs the simulation until the table exists. */
-    TableDefinition awaitTable(TableDefinition definition) {
+    public TableDefinition awaitTable(TableDefinition definition) {
         return awaitResult(
                 () -> "table=" + definition.name() + " was not created", callback -> createTable(definition, callback));
     }
 
-    void createTable(String name, Consumer<TableDefinition> callback) {
+    public void createTable(String name, Consumer<TableDefinition> callback) {
         createTable(ItemModel.createDefinition(name), callback);
     }
 
@@ -204,7 +204,7 @@ final class SimulatedCluster {
         });
     }
 
-    void setConflictMode(TableDefinition table, ConflictMode mode, Runnable callback) {
+    public void setConflictMode(TableDefinition table, ConflictMode mode, Runnable callback) {
         callCatalog(
                 (catalog, answer) -> catalog.updateTable(table, current -> current.withConflictMode(mode), answer),
                 (_, _) -> {

@@ -10,14 +10,14 @@ import wold.runtime.Disk;
 import wold.runtime.StorageException;
 
 /** One machine's data directory. It outlives the processes that use it. */
-final class SimulatedDisk implements Disk {
+public final class SimulatedDisk implements Disk {
     static final String INJECTED_FAULT_MESSAGE = "injected disk fault";
 
     /** The reserve of a simulated node. */
-    static final long RESERVE_BYTES = 1 << 20;
+    public static final long RESERVE_BYTES = 1 << 20;
 
     /** How much space is left. */
-    enum Space {
+    public enum Space {
         AMPLE,
         /** Below the node's reserve; writes still succeed. */
         LOW,
@@ -25,14 +25,14 @@ final class SimulatedDisk implements Disk {
     }
 
     /** The contents as a power loss at the time of the copy would have left them. */
-    record Image(Map<String, SimulatedFile> files, boolean isFormatted) {}
+    public record Image(Map<String, SimulatedFile> files, boolean isFormatted) {}
 
-    Space space = Space.AMPLE;
+    public Space space = Space.AMPLE;
 
     /** What {@link Space#LOW} reports. */
-    long lowFreeBytes;
+    public long lowFreeBytes;
 
-    boolean failNextSync;
+    public boolean failNextSync;
     long totalWrittenBytes;
 
     /** Whether a node has completed its start on the current contents. */
@@ -97,14 +97,14 @@ final class SimulatedDisk implements Disk {
         }
     }
 
-    void eraseContents() {
+    public void eraseContents() {
         files.clear();
 
         damaged = false;
         isFormatted = false;
     }
 
-    Image createImage() {
+    public Image createImage() {
         var image = new Image(new TreeMap<>(), isFormatted);
         files.forEach((name, file) -> image.files().put(name, file.createCopy()));
         image.files().values().forEach(file -> file.tearUnsyncedWrites(scheduler.random));
@@ -112,7 +112,7 @@ final class SimulatedDisk implements Disk {
         return image;
     }
 
-    void restoreImage(Image image) {
+    public void restoreImage(Image image) {
         files.clear();
         image.files().forEach((name, file) -> files.put(name, file.createCopy()));
 
@@ -130,7 +130,7 @@ final class SimulatedDisk implements Disk {
     }
 
     /** Damages or removes one file, or removes all files of the store. */
-    void corruptContents() {
+    public void corruptContents() {
         damaged = true;
         int kind = scheduler.random.nextInt(8);
         List<String> storeNames = listFiles().stream()
@@ -149,7 +149,7 @@ final class SimulatedDisk implements Disk {
         }
     }
 
-    boolean isDamaged() {
+    public boolean isDamaged() {
         return damaged;
     }
 

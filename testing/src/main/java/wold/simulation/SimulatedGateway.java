@@ -10,11 +10,11 @@ import wold.gateway.GatewaySettings;
 import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.node.NodeLoop;
-import wold.runtime.ArrivalBound;
-import wold.runtime.ClusterClock;
+import wold.time.ArrivalBound;
+import wold.time.ClusterClock;
 
 /** One loop's production {@link Gateway}, with the kernel's accept queue and socket buffers. */
-final class SimulatedGateway {
+public final class SimulatedGateway {
     static final String REGION = "simulation";
     private static final long HTTP_MEMORY_BYTES = 64 << 20;
     private static final int MAX_READS_PER_ITERATION = 8;
@@ -51,7 +51,7 @@ final class SimulatedGateway {
         return sockets.stream().filter(SimulatedSocket::isIdle).findFirst();
     }
 
-    SimulatedSocket openSocket() {
+    public SimulatedSocket openSocket() {
         acceptQueue.add(new SimulatedSocket(loop));
         return acceptQueue.getLast();
     }

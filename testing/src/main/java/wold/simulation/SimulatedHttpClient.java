@@ -16,32 +16,32 @@ import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 
 /** Sends signed requests as an AWS SDK does, also to nodes that are paused or suspended. */
-final class SimulatedHttpClient {
+public final class SimulatedHttpClient {
     private static final String HOST = "simulation";
     private static final long MAX_RETRANSMISSION_DELAY_NANOS = SECOND;
     private static final double CONNECTION_REUSE_PROBABILITY = 0.7;
 
     /** One call of an SDK. Its JSON {@code body} has single quotes in place of double quotes. */
-    record Call(String operation, String body, String invocationId) {}
+    public record Call(String operation, String body, String invocationId) {}
 
-    record Reply(int status, JsonNode body) {
+    public record Reply(int status, JsonNode body) {
         /** The connection ended without a response. */
         static final Reply NONE = new Reply(0, MissingNode.getInstance());
 
-        boolean isSuccess() {
+        public boolean isSuccess() {
             return status == 200;
         }
 
-        boolean hasErrorType(String type) {
+        public boolean hasErrorType(String type) {
             return body.path("__type").asString("").endsWith("#" + type);
         }
 
         /** Returns whether the node states that this transmission had no effect. A clock jump invalidates a signature. */
-        boolean isRefusal() {
+        public boolean isRefusal() {
             return status == 503 || hasErrorType("ThrottlingException") || hasErrorType("InvalidSignatureException");
         }
 
-        boolean isRetryable() {
+        public boolean isRetryable() {
             return status == 0 || status == 500 || isRefusal() || hasErrorType("TransactionInProgressException");
         }
     }
@@ -52,22 +52,22 @@ final class SimulatedHttpClient {
             SimulatedCluster.ACCESS_KEY.id(), SimulatedCluster.ACCESS_KEY.secret(), SimulatedGateway.REGION);
     private int callCount;
 
-    SimulatedHttpClient(SimulatedCluster cluster) {
+    public SimulatedHttpClient(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.scheduler = cluster.scheduler;
     }
 
-    Call createCall(String operation, String body) {
+    public Call createCall(String operation, String body) {
         return new Call(operation, body, "call-" + ++callCount);
     }
 
     /** Returns the key attributes of an item of a table from {@link ItemModel#createDefinition}. */
-    static String formatKey(String name) {
+    public static String formatKey(String name) {
         return "'pk':{'S':'" + name + "'},'sk':{'S':'0'}";
     }
 
     /** Returns a random loop of a running process, preferably of a paused one. */
-    Optional<SimulatedLoop> drawLoop() {
+    public Optional<SimulatedLoop> drawLoop() {
         List<SimulatedLoop> loops = cluster.listLoops();
         List<SimulatedLoop> pausedLoops = loops.stream()
                 .filter(loop -> loop.process.getRemainingPauseNanos() > 0)
@@ -79,7 +79,7 @@ final class SimulatedHttpClient {
     }
 
     /** Signs with the wall clock of {@code loop}, as an SDK does once it has corrected its skew. */
-    byte[] encodeRequest(SimulatedLoop loop, Call call, int attemptNumber) {
+    public byte[] encodeRequest(SimulatedLoop loop, Call call, int attemptNumber) {
         String target = SignatureHeaders.TARGET_PREFIX + call.operation();
         String body = call.body().replace('\'', '"');
         byte[] content = body.getBytes(UTF_8);
@@ -105,7 +105,7 @@ final class SimulatedHttpClient {
      * Calls back exactly once, however late. A suspended machine accepts no connection, and receives the bytes for an
      * established one when TCP retransmits them.
      */
-    void sendRequest(SimulatedLoop loop, Call call, byte[] request, Consumer<Reply> callback) {
+    public void sendRequest(SimulatedLoop loop, Call call, byte[] request, Consumer<Reply> callback) {
         scheduler.printTrace(() -> "client " + loop + " sends " + call);
         Consumer<Reply> recordReply = reply -> {
             scheduler.recordEvent("http." + call.operation() + "." + reply.status(), loop + " " + call + " " + reply);
@@ -132,7 +132,7 @@ final class SimulatedHttpClient {
     }
 
     /** Returns a callback that passes its reply on, or {@link Reply#NONE} after the client's timeout. */
-    Consumer<Reply> addTimeout(Consumer<Reply> callback) {
+    public Consumer<Reply> addTimeout(Consumer<Reply> callback) {
         var isFinished = new AtomicBoolean();
         Consumer<Reply> finishOnce = reply -> {
             if (!isFinished.getAndSet(true)) {
@@ -144,31 +144,31 @@ final class SimulatedHttpClient {
         return finishOnce;
     }
 
-    void scheduleRetry(Runnable retry) {
+    public void scheduleRetry(Runnable retry) {
         scheduler.scheduleTask(scheduler.drawLogUniform(20 * MILLISECOND, 500 * MILLISECOND), retry);
     }
 
     /** Sends attempts to random loops until one gets a reply that is not retryable. */
-    void repeatCall(String operation, String body, Consumer<Reply> callback) {
+    public void repeatCall(String operation, String body, Consumer<Reply> callback) {
         sendAttempt(createCall(operation, body), 1, callback);
     }
 
     /** Runs the simulation until the call has succeeded, and returns its response. */
-    JsonNode awaitSuccess(String operation, String body) {
+    public JsonNode awaitSuccess(String operation, String body) {
         Reply reply = cluster.awaitResult(
                 () -> "no response to " + operation + " " + body, callback -> repeatCall(operation, body, callback));
         checkSuccess(reply, operation + " " + body);
         return reply.body();
     }
 
-    static void checkSuccess(Reply reply, Object subject) {
+    public static void checkSuccess(Reply reply, Object subject) {
         if (!reply.isSuccess()) {
             throw new SimulationFailure(subject + " got " + reply);
         }
     }
 
     /** Runs the simulation until all pages are read, and returns the items by partition key. */
-    Map<String, JsonNode> scanTable(String tableName) {
+    public Map<String, JsonNode> scanTable(String tableName) {
         var itemsByName = new TreeMap<String, JsonNode>();
         String startMember = "";
         do {

@@ -14,8 +14,8 @@ import wold.transport.Transport;
  * Drives one {@link NodeLoop} as its thread does in production: tasks, a tick when one is due, then the flush. The CPU time
  * that an iteration is charged delays the next iteration, and the tick reports that lag.
  */
-final class SimulatedLoop implements Executor, ResourceMeter {
-    final SimulatedProcess process;
+public final class SimulatedLoop implements Executor, ResourceMeter {
+    public final SimulatedProcess process;
 
     private final Scheduler scheduler;
     private final SimulationSettings settings;
@@ -37,16 +37,16 @@ final class SimulatedLoop implements Executor, ResourceMeter {
         this.loopIndex = loopIndex;
     }
 
-    NodeLoop getNodeLoop() {
+    public NodeLoop getNodeLoop() {
         return process.getNode().getLoop(loopIndex);
     }
 
-    Database getDatabase() {
+    public Database getDatabase() {
         return getNodeLoop().getDatabase();
     }
 
     /** Creates the gateway at the first call, since most runs call the database directly. */
-    SimulatedGateway getGateway() {
+    public SimulatedGateway getGateway() {
         if (gateway == null) {
             gateway = new SimulatedGateway(this);
         }
@@ -106,7 +106,7 @@ final class SimulatedLoop implements Executor, ResourceMeter {
      * Makes a client's call, at the start of an iteration that has no delay before it. The client gets exactly one
      * answer: the node's, or {@code connectionLost} if the process dies first.
      */
-    <T> void startCall(Consumer<Consumer<T>> call, T connectionLost, Consumer<T> callback) {
+    public <T> void startCall(Consumer<Consumer<T>> call, T connectionLost, Consumer<T> callback) {
         var openCall = new Runnable() {
             @Override
             public void run() {

@@ -13,36 +13,36 @@ import wold.runtime.Marker;
 import wold.storage.file.MarkerSeal;
 
 /** One machine: a disk, a marker, a wall clock, and at most one process of its node at a time. */
-final class SimulatedMachine {
+public final class SimulatedMachine {
     /** The downtime of a process that only an explicit {@link #startProcess} ends. */
-    static final long UNTIL_STARTED = -1;
+    public static final long UNTIL_STARTED = -1;
 
-    static final long NORMAL_DISK_NANOS = 400 * MICROSECOND;
+    public static final long NORMAL_DISK_NANOS = 400 * MICROSECOND;
 
-    final Member member;
-    final int site;
-    final SimulatedDisk disk;
+    public final Member member;
+    public final int site;
+    public final SimulatedDisk disk;
     final Marker marker = new VolatileMarker();
 
-    CommitWitness witness;
-    long maxDiskLatencyNanos = NORMAL_DISK_NANOS;
-    long extraDiskLatencyNanos;
-    long wallOffsetMillis;
+    public CommitWitness witness;
+    public long maxDiskLatencyNanos = NORMAL_DISK_NANOS;
+    public long extraDiskLatencyNanos;
+    public long wallOffsetMillis;
 
     /** While true, a process may refuse to start. */
-    boolean hasForeignDisk;
+    public boolean hasForeignDisk;
 
     /** While positive, the CPU is starved: each iteration of a loop takes up to this long. */
-    long maxIterationNanos;
+    public long maxIterationNanos;
 
     /** The CPU time of a step of the commit protocol, such as a vote or a decision. At 0, work takes no time. */
-    long stepCostNanos;
+    public long stepCostNanos;
 
     /** The time for which each byte that a checkpoint or a merge writes occupies their thread, with its wait for a core. */
-    long checkpointByteCostNanos;
+    public long checkpointByteCostNanos;
 
     /** Changes the settings of the processes that start from now on. */
-    UnaryOperator<NodeSettings> adjustSettings = UnaryOperator.identity();
+    public UnaryOperator<NodeSettings> adjustSettings = UnaryOperator.identity();
 
     /** The process whose code is on the stack. After a crash it may be dead, and still unwinding. */
     @Nullable
@@ -61,7 +61,7 @@ final class SimulatedMachine {
     private boolean poweredOn;
     private boolean destroyed;
 
-    SimulatedMachine(SimulatedCluster cluster, int nodeId, int site, boolean gatewayOnly) {
+    public SimulatedMachine(SimulatedCluster cluster, int nodeId, int site, boolean gatewayOnly) {
         String siteName = Character.toString('a' + site);
         String name = siteName + nodeId;
         this.cluster = cluster;
@@ -73,12 +73,11 @@ final class SimulatedMachine {
         this.disk = new SimulatedDisk(cluster.scheduler, this::reachDiskOperation);
     }
 
-    int getId() {
+    public int getId() {
         return member.id();
     }
 
-    @Nullable
-    SimulatedProcess getProcess() {
+    public @Nullable SimulatedProcess getProcess() {
         return process;
     }
 
@@ -90,11 +89,11 @@ final class SimulatedMachine {
         return poweredOn;
     }
 
-    boolean isDestroyed() {
+    public boolean isDestroyed() {
         return destroyed;
     }
 
-    void startProcess() {
+    public void startProcess() {
         if (process == null && !destroyed) {
             cluster.scheduler.recordEvent("node.start", this);
             poweredOn = true;
@@ -105,7 +104,7 @@ final class SimulatedMachine {
     }
 
     /** Ends the process at once. The page cache and the marker survive. */
-    void killProcess(long downtimeNanos) {
+    public void killProcess(long downtimeNanos) {
         if (process != null) {
             stopProcess(downtimeNanos);
             cluster.network.resetConnections(this);
@@ -113,7 +112,7 @@ final class SimulatedMachine {
     }
 
     /** Loses unsynced writes and the marker. Peers notice only the silence. */
-    void cutPower(long downtimeNanos) {
+    public void cutPower(long downtimeNanos) {
         stopProcess(downtimeNanos);
         poweredOn = false;
         markerIdentity = 0;
@@ -122,7 +121,7 @@ final class SimulatedMachine {
     }
 
     /** Restarts the node on an empty disk, and returns the action that restarts it on the present one. */
-    Runnable unmountDisk(boolean reboots, long downtimeNanos) {
+    public Runnable unmountDisk(boolean reboots, long downtimeNanos) {
         Runnable restart = () -> {
             killProcess(downtimeNanos);
             if (reboots) {
@@ -139,7 +138,7 @@ final class SimulatedMachine {
     }
 
     /** Restarts the node without disk, marker and witness, and returns the action that restarts it with the present ones. */
-    Runnable moveToSpareMachine() {
+    public Runnable moveToSpareMachine() {
         killProcess(UNTIL_STARTED);
         CommitWitness savedWitness = witness;
         Runnable restoreDisk = disk.saveContents();
@@ -156,7 +155,7 @@ final class SimulatedMachine {
     }
 
     /** Returns the action that copies the present marker file back, with its seal. */
-    Runnable copyMarker() {
+    public Runnable copyMarker() {
         Runnable restoreMarker = saveMarker();
         return () -> {
             restoreMarker.run();
@@ -179,7 +178,7 @@ final class SimulatedMachine {
      * Returns the process, its clocks, the disk, the marker and the witness to their present state after {@code ageNanos}.
      * A process cannot be copied, so this one is suspended, and a new one runs on a copy of the rest until then.
      */
-    void restoreMemorySnapshotAfter(long ageNanos) {
+    public void restoreMemorySnapshotAfter(long ageNanos) {
         SimulatedProcess savedProcess = Objects.requireNonNull(process);
         CommitWitness savedWitness = witness;
         Runnable restoreDisk = disk.saveContents();
@@ -209,7 +208,7 @@ final class SimulatedMachine {
         };
     }
 
-    void destroyMachine() {
+    public void destroyMachine() {
         cutPower(UNTIL_STARTED);
         destroyed = true;
     }

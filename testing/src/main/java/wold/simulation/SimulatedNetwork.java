@@ -13,33 +13,33 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.Network;
 import wold.transport.FrameCursor;
 
 /** Carries frames between machines, with the delays of their sites and whatever faults are active. */
-final class SimulatedNetwork {
+public final class SimulatedNetwork {
     /** Older frames are lost. It bounds how late a duplicate can arrive, as signature expiry does for a real client. */
-    static final long MAX_FRAME_AGE_NANOS = 2 * SECOND;
+    public static final long MAX_FRAME_AGE_NANOS = 2 * SECOND;
 
     /** The highest id in a cluster with random faults. */
-    static final int MAX_NODE_ID = 32;
+    public static final int MAX_NODE_ID = 32;
 
     /** The last of the failure detector's message types, which the trace omits. */
-    static final int PONG_TYPE = 1;
+    public static final int PONG_TYPE = 1;
 
     private static final long IN_SITE_NANOS = 100 * MICROSECOND;
     private static final List<String> FAULT_POINT_BY_TYPE =
             IntStream.range(0, 256).mapToObj(type -> "message." + type).toList();
 
     /** Probabilities per frame. */
-    record Noise(double lossProbability, double duplicateProbability, double delayProbability) {
-        static final Noise NONE = new Noise(0, 0, 0);
+    public record Noise(double lossProbability, double duplicateProbability, double delayProbability) {
+        public static final Noise NONE = new Noise(0, 0, 0);
     }
 
     /** Drops or delays single messages of a frame. */
-    interface MessageFilter {
+    public interface MessageFilter {
         long PASS = 0;
         long DROP = -1;
 
@@ -48,23 +48,22 @@ final class SimulatedNetwork {
     }
 
     /** Each one drops the frames from a sender to a receiver for which it holds, those in flight included. */
-    final List<BiPredicate<SimulatedMachine, SimulatedMachine>> partitions = new ArrayList<>();
+    public final List<BiPredicate<SimulatedMachine, SimulatedMachine>> partitions = new ArrayList<>();
 
-    final List<MessageFilter> filters = new ArrayList<>();
-    Noise noise = Noise.NONE;
+    public final List<MessageFilter> filters = new ArrayList<>();
+    public Noise noise = Noise.NONE;
 
     /** The mean extra delay of a frame between two nodes of a site. Each frame draws 0.5 to 1.5 times this. */
-    long inSiteDelayNanos;
+    public long inSiteDelayNanos;
 
     /** Whether a frame may ever be delivered twice. */
-    boolean hasDuplicates;
+    public boolean hasDuplicates;
 
     /** When a frame was last duplicated, or -1. */
-    long lastDuplicationNanos = -1;
+    public long lastDuplicationNanos = -1;
 
     /** A second machine with the id of a listed one. Each frame for that id goes to one of the two that its sender reaches. */
-    @Nullable
-    SimulatedMachine duplicateMachine;
+    public @Nullable SimulatedMachine duplicateMachine;
 
     private final Scheduler scheduler;
     private final List<SimulatedMachine> machines;
@@ -83,7 +82,7 @@ final class SimulatedNetwork {
     Network createEndpoint(SimulatedProcess process, BitSet knownPeers) {
         return new Network() {
             @Override
-            public void sendFrame(int lane, int nodeId, byte[] array, int length) {
+            public void sendFrame(int pool, int nodeId, byte[] array, int length) {
                 if (process.isAlive() && knownPeers.get(nodeId)) {
                     filterFrame(process, selectReceiver(process.machine, nodeId), Arrays.copyOf(array, length));
                 }
@@ -97,7 +96,7 @@ final class SimulatedNetwork {
     }
 
     /** Returns the action that removes the filter. */
-    Runnable addFilter(MessageFilter filter) {
+    public Runnable addFilter(MessageFilter filter) {
         filters.add(filter);
         return () -> filters.remove(filter);
     }
@@ -170,7 +169,7 @@ final class SimulatedNetwork {
         }
     }
 
-    long drawLongDelay() {
+    public long drawLongDelay() {
         return scheduler.drawLogUniform(MILLISECOND, MAX_FRAME_AGE_NANOS);
     }
 

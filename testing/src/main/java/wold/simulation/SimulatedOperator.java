@@ -6,11 +6,11 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import wold.placement.map.MapStatus;
+import wold.metadata.MapStatus;
 import wold.routing.NodeEntry;
 
 /** An operator who adds, removes and replaces nodes, and switches a machine off once the map lists it as removed. */
-final class SimulatedOperator {
+public final class SimulatedOperator {
     private static final int MAX_ADDED_COUNT = 3;
     private static final long POLL_NANOS = 100 * MILLISECOND;
 
@@ -20,25 +20,25 @@ final class SimulatedOperator {
     private final List<SimulatedMachine> leavingMachines = new ArrayList<>();
     private int addedCount;
 
-    SimulatedOperator(SimulatedCluster cluster, ClusterInspector inspector) {
+    public SimulatedOperator(SimulatedCluster cluster, ClusterInspector inspector) {
         this.cluster = cluster;
         this.scheduler = cluster.scheduler;
         this.inspector = inspector;
     }
 
     /** Returns the machines whose removal has not completed. */
-    List<SimulatedMachine> getLeavingMachines() {
+    public List<SimulatedMachine> getLeavingMachines() {
         return leavingMachines;
     }
 
-    void addNode(int site) {
+    public void addNode(int site) {
         if (addedCount < MAX_ADDED_COUNT) {
             addedCount++;
             scheduler.scheduleTask(0, cluster.addMachine(site)::startProcess);
         }
     }
 
-    void removeNode(SimulatedMachine machine) {
+    public void removeNode(SimulatedMachine machine) {
         int slotCount = cluster.settings.replicaCount() == 5 && machine.site < 2 ? 2 : 1;
         long remainingCount = cluster.listSite(machine.site).stream()
                 .filter(other -> !other.equals(machine) && !leavingMachines.contains(other))
@@ -50,7 +50,7 @@ final class SimulatedOperator {
     }
 
     /** Destroys the machine first, so that its replicas are rebuilt from the other sites. */
-    void replaceNode(SimulatedMachine machine) {
+    public void replaceNode(SimulatedMachine machine) {
         if (addedCount < MAX_ADDED_COUNT && !leavingMachines.contains(machine) && inspector.hasJoined(machine)) {
 
             scheduler.recordEvent("node.replace", machine);
@@ -61,18 +61,18 @@ final class SimulatedOperator {
     }
 
     /** Sends {@code cluster found} to every node by mistake, and returns the action that stops it. */
-    Runnable repeatFoundingOrder() {
+    public Runnable repeatBootstrapOrder() {
         var isStopped = new AtomicBoolean();
-        sendFoundingOrder(isStopped);
+        sendBootstrapOrder(isStopped);
         return () -> isStopped.set(true);
     }
 
-    private void sendFoundingOrder(AtomicBoolean isStopped) {
+    private void sendBootstrapOrder(AtomicBoolean isStopped) {
         if (!isStopped.get()) {
             cluster.listLoops().stream().map(loop -> loop.process).distinct().forEach(process -> {
-                var _ = process.getNode().foundShards(true);
+                var _ = process.getNode().bootstrapShards(true);
             });
-            scheduler.scheduleTask(POLL_NANOS, () -> sendFoundingOrder(isStopped));
+            scheduler.scheduleTask(POLL_NANOS, () -> sendBootstrapOrder(isStopped));
         }
     }
 

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 import wold.node.Node;
 import wold.node.NodeEnvironment;
 import wold.node.NodeSettings;
-import wold.runtime.Clock;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
 import wold.storage.environment.ClusterIdFile;
 import wold.storage.environment.StorageEnvironment;
+import wold.time.Clock;
 
 /** One run of a production {@link Node}, from its start to its crash, with scheduler events in place of threads. */
-final class SimulatedProcess {
+public final class SimulatedProcess {
     /** Unwinds the stack of a process that has just died. */
     private static final class ProcessStopped extends Error {
         ProcessStopped() {
@@ -32,13 +32,13 @@ final class SimulatedProcess {
         }
     }
 
-    static final long WALL_EPOCH_MILLIS = 1_800_000_000_000L;
+    public static final long WALL_EPOCH_MILLIS = 1_800_000_000_000L;
     private static final long RESTART_AFTER_DISK_ERROR_NANOS = 200 * MILLISECOND;
     private static final long MAX_PREEMPTION_NANOS = 20 * MILLISECOND;
 
     final SimulatedMachine machine;
     final SimulatedCluster cluster;
-    final List<SimulatedLoop> loops = new ArrayList<>();
+    public final List<SimulatedLoop> loops = new ArrayList<>();
 
     /** For each unanswered client call, what its client does when the connection breaks. */
     final Set<Runnable> openCalls = new LinkedHashSet<>();
@@ -100,7 +100,7 @@ final class SimulatedProcess {
         });
     }
 
-    Node getNode() {
+    public Node getNode() {
         return Objects.requireNonNull(node);
     }
 
@@ -127,12 +127,12 @@ final class SimulatedProcess {
         return node != null;
     }
 
-    void pauseFor(long durationNanos) {
+    public void pauseFor(long durationNanos) {
         pauseEndNanos = Math.max(pauseEndNanos, scheduler.getNanos() + durationNanos);
     }
 
     /** Pauses a running process together with its clocks. Frames for it wait in socket buffers, however long. */
-    void suspendFor(long durationNanos) {
+    public void suspendFor(long durationNanos) {
         pauseFor(durationNanos);
         suspensionEndNanos = scheduler.getNanos() + durationNanos;
         totalSuspendedNanos += durationNanos;
@@ -146,7 +146,7 @@ final class SimulatedProcess {
         return scheduler.getNanos() - totalSuspendedNanos + getRemainingSuspensionNanos();
     }
 
-    long getRemainingPauseNanos() {
+    public long getRemainingPauseNanos() {
         return Math.max(0, pauseEndNanos - scheduler.getNanos());
     }
 
@@ -160,7 +160,7 @@ final class SimulatedProcess {
     }
 
     /** Runs {@code task} after the delay and any pause, unless the process has died by then. */
-    void scheduleTask(long delayNanos, Runnable task) {
+    public void scheduleTask(long delayNanos, Runnable task) {
         scheduler.scheduleTask(delayNanos, () -> {
             if (alive && getRemainingPauseNanos() > 0) {
                 scheduleTask(getRemainingPauseNanos(), task);
@@ -171,7 +171,7 @@ final class SimulatedProcess {
     }
 
     /** Only an injected disk fault may stop the node; any other exception fails the seed. */
-    void runTask(Runnable task) {
+    public void runTask(Runnable task) {
         SimulatedProcess outerProcess = machine.callingProcess;
         machine.callingProcess = this;
         try {

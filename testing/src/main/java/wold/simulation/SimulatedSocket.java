@@ -16,7 +16,8 @@ import tools.jackson.databind.json.JsonMapper;
 import wold.simulation.SimulatedHttpClient.Reply;
 
 /** The node's end of an HTTP/1.1 connection that carries one request at a time. */
-@SuppressWarnings("FutureReturnValueIgnored") // An embedded channel completes each operation at once.
+@SuppressWarnings("FutureReturnValueIgnored")
+public // An embedded channel completes each operation at once.
 final class SimulatedSocket extends EmbeddedChannel implements DuplexChannel {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
@@ -40,7 +41,7 @@ final class SimulatedSocket extends EmbeddedChannel implements DuplexChannel {
     }
 
     /** The kernel receives {@code request} after {@code delayNanos}, even if the process is paused. */
-    void sendRequest(byte[] request, long delayNanos, Consumer<Reply> newCallback) {
+    public void sendRequest(byte[] request, long delayNanos, Consumer<Reply> newCallback) {
         callback = newCallback;
         loop.process.openCalls.add(reportReset);
         loop.process.cluster.scheduler.scheduleTask(delayNanos, () -> {

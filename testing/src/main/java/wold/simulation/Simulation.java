@@ -25,25 +25,25 @@ import wold.transaction.contention.ContentionTracker;
 import wold.transaction.protocol.Result;
 
 /** A started cluster with one table and a recording client, and the audit that every seed and scenario ends with. */
-final class Simulation {
+public final class Simulation {
     private static final int MAX_REPORTED_VIOLATIONS = 3;
-    private static final long FOUNDING_POLL_NANOS = 20 * Scheduler.MILLISECOND;
+    private static final long BOOTSTRAP_POLL_NANOS = 20 * Scheduler.MILLISECOND;
     /** A reply from the client's site precedes the end of the marks by less than a round trip. */
     private static final long MARK_RETENTION_NANOS = 200 * Scheduler.MILLISECOND;
 
-    final Scheduler scheduler;
-    final SimulatedCluster cluster;
-    final ClusterInspector inspector;
-    final RecordingClient client;
+    public final Scheduler scheduler;
+    public final SimulatedCluster cluster;
+    public final ClusterInspector inspector;
+    public final RecordingClient client;
     /** Conflicts before this time must have an overlapping writer. */
-    long firstFaultNanos;
+    public long firstFaultNanos;
 
     /** The tables that are pipelined at any time of the run. */
     final List<TableDefinition> pipelinedTables = new ArrayList<>();
 
     private final List<TableDefinition> tables = new ArrayList<>();
 
-    Simulation(Scheduler scheduler, SimulationSettings settings) {
+    public Simulation(Scheduler scheduler, SimulationSettings settings) {
         this.scheduler = scheduler;
         cluster = new SimulatedCluster(scheduler, settings);
         inspector = new ClusterInspector(cluster);
@@ -51,18 +51,18 @@ final class Simulation {
     }
 
     /** Starts every machine and creates the table. */
-    TableDefinition startCluster() {
+    public TableDefinition startCluster() {
         cluster.machines.forEach(SimulatedMachine::startProcess);
         inspector.scheduleInvariantChecks();
-        foundShards(cluster.settings.shardCount());
-        foundShards(cluster.settings.shardCount() + 1);
+        bootstrapShards(cluster.settings.shardCount());
+        bootstrapShards(cluster.settings.shardCount() + 1);
         TableDefinition table = createTable("items");
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, inspector::isEveryReplicaCurrent, () -> "the cluster did not start");
         return table;
     }
 
     /** Repeats the order on every loop, as {@code wold cluster found} does. */
-    private void foundShards(int shardLimit) {
+    private void bootstrapShards(int shardLimit) {
         List<SimulatedLoop> pendingLoops = cluster.listLoops();
         long deadlineNanos = scheduler.getNanos() + LIVENESS_TIMEOUT_NANOS;
         while (!pendingLoops.isEmpty()) {
@@ -71,23 +71,23 @@ final class Simulation {
             }
             for (SimulatedLoop loop : List.copyOf(pendingLoops)) {
                 loop.execute(() -> {
-                    if (loop.getNodeLoop().getRaft().foundShards(shardLimit) == 0) {
+                    if (loop.getNodeLoop().getRaft().bootstrapShards(shardLimit) == 0) {
                         pendingLoops.remove(loop);
                     }
                 });
             }
-            scheduler.runFor(FOUNDING_POLL_NANOS);
+            scheduler.runFor(BOOTSTRAP_POLL_NANOS);
         }
     }
 
     /** Creates a table that the audit covers. */
-    TableDefinition createTable(String name) {
+    public TableDefinition createTable(String name) {
         tables.add(cluster.awaitTable(ItemModel.createDefinition(name)));
         return tables.getLast();
     }
 
     /** Returns when every running node has adopted {@code mode}. */
-    void setConflictMode(TableDefinition table, ConflictMode mode) {
+    public void setConflictMode(TableDefinition table, ConflictMode mode) {
         if (mode == ConflictMode.PIPELINED) {
             pipelinedTables.add(table);
         }
@@ -102,7 +102,7 @@ final class Simulation {
     }
 
     /** Repeats {@code call} on machines that satisfy {@code filter}, and returns its first answer of {@code type}. */
-    <T extends Result> T repeatUntil(
+    public <T extends Result> T repeatUntil(
             Class<T> type, Predicate<SimulatedMachine> filter, BiConsumer<SimulatedLoop, Consumer<Result>> call) {
         return type.cast(cluster.<Result>awaitResult(
                 () -> "no call returned " + type.getSimpleName(),
@@ -123,7 +123,7 @@ final class Simulation {
         });
     }
 
-    void waitUntilQuiescent() {
+    public void waitUntilQuiescent() {
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
                 () -> inspector.findUnfinishedWork().isEmpty(),
@@ -139,7 +139,7 @@ final class Simulation {
     }
 
     /** Waits for all work to end, compares the replicas, reads every key, and checks the whole history. */
-    void auditCluster() {
+    public void auditCluster() {
         for (TableDefinition table : tables) {
             // While the previous table is read, a delayed append can briefly recreate a removed replica.
             waitUntilQuiescent();

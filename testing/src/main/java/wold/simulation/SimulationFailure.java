@@ -1,8 +1,8 @@
 package wold.simulation;
 
 /** A check of the simulator failed. It is an error so that no handler in the production code catches it. */
-final class SimulationFailure extends AssertionError {
-    SimulationFailure(String message) {
+public final class SimulationFailure extends AssertionError {
+    public SimulationFailure(String message) {
         super(message);
     }
 

@@ -6,9 +6,9 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.Collections;
 import java.util.List;
+import wold.metadata.PlacementSettings;
 import wold.node.NodeLoop;
 import wold.node.NodeSettings;
-import wold.placement.map.PlacementSettings;
 import wold.raft.RaftSettings;
 import wold.routing.ForwardingSettings;
 import wold.storage.environment.StorageSettings;
@@ -24,7 +24,7 @@ import wold.transport.TransportSettings;
  * @param preemptionProbability the chance that a background task blocks in a disk operation while all else runs on
  * @param hasSmallLimits whether each process draws tiny caches, logs and messages, so that rare paths run
  */
-record SimulationSettings(
+public record SimulationSettings(
         List<Integer> nodeCountBySite,
         int gatewaysPerSite,
         int shardCount,
@@ -46,7 +46,7 @@ record SimulationSettings(
     private static final int SHORT_RETENTION_MILLIS = 7_000;
 
     /** Returns the production timeouts, and the round trips of 40, 60 and 80 ms. */
-    static SimulationSettings createStandard(int nodesPerSite, int shardCount) {
+    public static SimulationSettings createStandard(int nodesPerSite, int shardCount) {
         return createStandard(nodesPerSite, shardCount, 1);
     }
 
@@ -54,7 +54,8 @@ record SimulationSettings(
         return createStandard(nodesPerSite, shardCount, siteDelayFactor, 2);
     }
 
-    static SimulationSettings createStandard(int nodesPerSite, int shardCount, int siteDelayFactor, int maxLoopCount) {
+    public static SimulationSettings createStandard(
+            int nodesPerSite, int shardCount, int siteDelayFactor, int maxLoopCount) {
         long unitNanos = siteDelayFactor * MILLISECOND;
         return new SimulationSettings(
                 List.of(nodesPerSite, nodesPerSite, nodesPerSite),
@@ -73,7 +74,7 @@ record SimulationSettings(
     }
 
     /** Returns settings for small nodes, which have one loop and tick rarely, and for the production repair delay. */
-    static SimulationSettings createLarge(int nodesPerSite, int gatewaysPerSite, int shardCount) {
+    public static SimulationSettings createLarge(int nodesPerSite, int gatewaysPerSite, int shardCount) {
         SimulationSettings standard = createStandard(nodesPerSite, shardCount);
         return new SimulationSettings(
                 standard.nodeCountBySite,
@@ -117,16 +118,16 @@ record SimulationSettings(
                 replacesDeadNodes ? scheduler.drawLogUniform(SECOND, 4 * SECOND) : NEVER_NANOS);
     }
 
-    long getTokenWindowNanos() {
+    public long getTokenWindowNanos() {
         return (long) (transaction.tokenRetentionMillis() * MILLISECOND / (1 + MAX_CLOCK_DRIFT));
     }
 
-    boolean hasShortTokenWindow() {
+    public boolean hasShortTokenWindow() {
         return transaction.tokenRetentionMillis() == SHORT_RETENTION_MILLIS;
     }
 
     /** Returns for how long after its first use a token can be sent, and still arrive within the window. */
-    long getResendWindowNanos() {
+    public long getResendWindowNanos() {
         return getTokenWindowNanos()
                 - transaction.requestTimeoutMillis() * MILLISECOND
                 - 2 * SimulatedNetwork.MAX_FRAME_AGE_NANOS;

@@ -9,23 +9,23 @@ import java.util.function.Consumer;
 import wold.transaction.protocol.Result;
 
 /** Clients that repeat a purchase or an atomic read, and record each result. */
-final class ClosedLoopCalls {
-    final List<Call> writes = new ArrayList<>();
-    final List<Call> reads = new ArrayList<>();
-    boolean running = true;
+public final class ClosedLoopCalls {
+    public final List<Call> writes = new ArrayList<>();
+    public final List<Call> reads = new ArrayList<>();
+    public boolean running = true;
 
     private final Scenario scenario;
     private final Scheduler scheduler;
 
-    record Call(Result result, long latencyMillis) {}
+    public record Call(Result result, long latencyMillis) {}
 
-    ClosedLoopCalls(Scenario scenario) {
+    public ClosedLoopCalls(Scenario scenario) {
         this.scenario = scenario;
         scheduler = scenario.scheduler;
     }
 
     /** The delay exceeds the time for which an account's mark can outlive the reply. */
-    void schedulePurchase(String account, String counter) {
+    public void schedulePurchase(String account, String counter) {
         scheduleCall(
                 scheduler.random.nextLong(50, 100) * MILLISECOND,
                 writes,
@@ -34,7 +34,7 @@ final class ClosedLoopCalls {
                 () -> schedulePurchase(account, counter));
     }
 
-    void scheduleRead(List<String> keys) {
+    public void scheduleRead(List<String> keys) {
         scheduleCall(
                 scheduler.random.nextLong(20 * MILLISECOND),
                 reads,

@@ -5,9 +5,9 @@ import static wold.simulation.Scheduler.SECOND;
 
 /**
  * The JIT compilers of a new process that has one core and one loop. The constants are measurements of real nodes
- * (journal/bug-h1-restart-under-load.md).
+ * (journal/bugs/h1-restart-under-load.md).
  */
-final class CompilerModel {
+public final class CompilerModel {
     private static final long COMPILATION_CPU_NANOS = 15 * SECOND;
     /** The additional CPU time of a step before the optimizing compiler has run, as a share of its final cost. */
     private static final double UNOPTIMIZED_EXTRA_COST = 0.6;
@@ -25,7 +25,7 @@ final class CompilerModel {
     }
 
     /** Starts a process on {@code machine}, and controls its {@code stepCostNanos} until the compilation has ended. */
-    static void startProcess(SimulatedMachine machine) {
+    public static void startProcess(SimulatedMachine machine) {
         machine.startProcess();
         new CompilerModel(machine.getProcess()).updateStepCost();
     }

@@ -30,8 +30,8 @@ import wold.transaction.protocol.Result;
  * Poisson transactions from stock clients, on machines whose CPU is the bottleneck. It stands in for the HTTP gateway: it asks
  * the {@link AdmissionPolicy} first, and charges the loop for each refused or parsed request.
  */
-final class OpenLoad {
-    static final long STEP_COST_NANOS = 15 * MICROSECOND;
+public final class OpenLoad {
+    public static final long STEP_COST_NANOS = 15 * MICROSECOND;
 
     private static final long REFUSAL_COST_NANOS = STEP_COST_NANOS / 10;
     private static final int SHARD_COUNT = 24;
@@ -39,33 +39,33 @@ final class OpenLoad {
     private static final long BACKOFF_NANOS = 25 * MILLISECOND;
 
     /** The transactions that arrived in one phase. The counts are complete 1 s after its end. */
-    static final class Phase {
+    public static final class Phase {
         final long durationNanos;
         int arrivalCount;
         int onTimeCount;
-        int refusalCount;
+        public int refusalCount;
         /** The refusals of transactions that had neither their gateway nor any shard on {@link #slowMachine}. */
-        int unrelatedRefusalCount;
+        public int unrelatedRefusalCount;
 
         Phase(long durationNanos) {
             this.durationNanos = durationNanos;
         }
 
-        double getGoodputPerSecond() {
+        public double getGoodputPerSecond() {
             return (double) onTimeCount * SECOND / durationNanos;
         }
 
-        double getOnTimeShare() {
+        public double getOnTimeShare() {
             return (double) onTimeCount / arrivalCount;
         }
     }
 
     private record Transaction(Phase phase, int loopIndex, List<Operation> operations, long arrivalNanos) {}
 
-    final Scheduler scheduler = new Scheduler(1, null);
-    final SimulatedCluster cluster;
+    public final Scheduler scheduler = new Scheduler(1, null);
+    public final SimulatedCluster cluster;
     /** A leader, which a test may slow down. */
-    final SimulatedMachine slowMachine;
+    public final SimulatedMachine slowMachine;
 
     private final BitSet slowShards = new BitSet();
     private final int[] inFlightCountByLoop;
@@ -75,17 +75,17 @@ final class OpenLoad {
     private final boolean failsOver;
     private IntFunction<Operation> createOperation;
 
-    OpenLoad(int nodesPerSite, int itemCount) {
+    public OpenLoad(int nodesPerSite, int itemCount) {
         this(nodesPerSite, itemCount, false);
     }
 
     /** With {@code failsOver}, clients skip stopped machines, and resend a request whose outcome is unknown. */
-    OpenLoad(int nodesPerSite, int itemCount, boolean failsOver) {
+    public OpenLoad(int nodesPerSite, int itemCount, boolean failsOver) {
         // With the simulator's usual write buffer, checkpoints would be the bottleneck.
         this(nodesPerSite, itemCount, failsOver, (_, storage) -> storage.withMemoryBytes(32 << 20));
     }
 
-    OpenLoad(
+    public OpenLoad(
             int nodesPerSite,
             int itemCount,
             boolean failsOver,
@@ -120,7 +120,7 @@ final class OpenLoad {
     }
 
     /** Makes later transactions put items of {@code itemBytes} instead of checking them. */
-    void usePuts(int itemBytes) {
+    public void usePuts(int itemBytes) {
         var schema = new KeySchema(table);
         var compiler = new ExpressionCompiler();
         String padding = "x".repeat(itemBytes);
@@ -133,7 +133,7 @@ final class OpenLoad {
         };
     }
 
-    Phase runPhase(double ratePerSecond, long durationNanos) {
+    public Phase runPhase(double ratePerSecond, long durationNanos) {
         var phase = new Phase(durationNanos);
         long endNanos = scheduler.getNanos() + durationNanos;
         while (scheduler.getNanos() < endNanos) {

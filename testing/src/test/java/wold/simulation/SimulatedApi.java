@@ -11,45 +11,45 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import wold.catalog.Catalog;
 import wold.gateway.api.Api;
 import wold.gateway.api.ApiRequest;
 import wold.gateway.http.Response;
 import wold.item.TableDefinition;
+import wold.metadata.AccessKey;
+import wold.metadata.MapStatus;
 import wold.node.NodeLoop;
-import wold.placement.catalog.Catalog;
-import wold.placement.map.AccessKey;
-import wold.placement.map.MapStatus;
 import wold.transaction.protocol.ResendContext;
 
 /** Sends API requests to a simulated cluster. Their JSON has single quotes in place of double quotes. */
-final class SimulatedApi {
+public final class SimulatedApi {
     /** What the gateway takes for the current tables until it refreshes its catalog, as after a pause. */
-    final Map<String, TableDefinition> staleTables = new HashMap<>();
+    public final Map<String, TableDefinition> staleTables = new HashMap<>();
 
     /** If null, each request takes a random loop of site a. */
-    SimulatedLoop fixedLoop;
+    public SimulatedLoop fixedLoop;
 
     /** If positive, the version of the gateway's catalog until it has looked up a table. */
-    long staleVersion;
+    public long staleVersion;
 
     /** Whether each refresh of the catalog fails, as while the metadata group is down. */
-    boolean failsRefresh;
+    public boolean failsRefresh;
 
-    String invocationId;
-    int firstAttemptNonce;
-    ResendContext resendContext = ResendContext.UNSIGNED;
+    public String invocationId;
+    public int firstAttemptNonce;
+    public ResendContext resendContext = ResendContext.UNSIGNED;
 
     private final SimulatedCluster cluster;
 
-    SimulatedApi(SimulatedCluster cluster) {
+    public SimulatedApi(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
-    JsonNode sendRequest(String operation, String singleQuotedBody) {
+    public JsonNode sendRequest(String operation, String singleQuotedBody) {
         return sendDelayedRequest(operation, singleQuotedBody, 0);
     }
 
-    JsonNode sendSuccessfulRequest(String operation, String singleQuotedBody) {
+    public JsonNode sendSuccessfulRequest(String operation, String singleQuotedBody) {
         JsonNode response = sendRequest(operation, singleQuotedBody);
         if (!getErrorType(response).isEmpty()) {
             throw new IllegalStateException("operation=" + operation + " got response=" + response);
@@ -58,23 +58,23 @@ final class SimulatedApi {
     }
 
     /** Returns the body of CreateTable for a table whose key is the string {@code k}. */
-    static String formatDefinition(String tableName) {
+    public static String formatDefinition(String tableName) {
         return "{'TableName':'" + tableName + "','KeySchema':[{'AttributeName':'k','KeyType':'HASH'}],"
                 + "'AttributeDefinitions':[{'AttributeName':'k','AttributeType':'S'}]}";
     }
 
     /** Executes a request that arrived at the gateway {@code delayMillis} ago. */
-    JsonNode sendDelayedRequest(String operation, String singleQuotedBody, long delayMillis) {
+    public JsonNode sendDelayedRequest(String operation, String singleQuotedBody, long delayMillis) {
         return awaitResponse(operation, startRequest(operation, singleQuotedBody, delayMillis));
     }
 
-    JsonNode awaitResponse(String operation, CompletableFuture<JsonNode> response) {
+    public JsonNode awaitResponse(String operation, CompletableFuture<JsonNode> response) {
         return cluster.awaitResult(() -> "no response to operation=" + operation, callback -> {
             var _ = response.thenAccept(callback);
         });
     }
 
-    CompletableFuture<JsonNode> startRequest(String operation, String singleQuotedBody, long delayMillis) {
+    public CompletableFuture<JsonNode> startRequest(String operation, String singleQuotedBody, long delayMillis) {
         var result = new CompletableFuture<JsonNode>();
         Consumer<Response> callback =
                 response -> result.complete(JsonMapper.shared().readTree(response.body()));
@@ -96,7 +96,7 @@ final class SimulatedApi {
     }
 
     /** Returns an empty string for a success. */
-    static String getErrorType(JsonNode response) {
+    public static String getErrorType(JsonNode response) {
         return response.path("__type").asString("").replaceFirst(".*#", "");
     }
 

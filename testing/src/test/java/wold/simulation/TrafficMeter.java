@@ -10,9 +10,9 @@ import wold.placement.PlacementHost;
 import wold.raft.RaftHost;
 
 /** Counts the messages that nodes send, by kind, and the peers of each node, from one report to the next. */
-final class TrafficMeter implements SimulatedNetwork.MessageFilter {
+public final class TrafficMeter implements SimulatedNetwork.MessageFilter {
     /** Rates are per node and second. The maxima are those of the busiest node, and count both directions. */
-    record Traffic(
+    public record Traffic(
             double controlRate,
             double maxControlRate,
             double probeRate,
@@ -33,7 +33,7 @@ final class TrafficMeter implements SimulatedNetwork.MessageFilter {
     private long raftCount;
     private long startNanos;
 
-    TrafficMeter(SimulatedCluster cluster) {
+    public TrafficMeter(SimulatedCluster cluster) {
         scheduler = cluster.scheduler;
         cluster.machines.forEach(_ -> peersByNode.add(new BitSet()));
         controlCountByNode = new long[peersByNode.size()];
@@ -55,7 +55,7 @@ final class TrafficMeter implements SimulatedNetwork.MessageFilter {
         return PASS;
     }
 
-    Traffic takeTraffic() {
+    public Traffic takeTraffic() {
         double seconds = (double) (scheduler.getNanos() - startNanos) / SECOND;
         double nodeSeconds = seconds * peersByNode.size();
         var control = IntStream.range(0, peersByNode.size())

@@ -9,11 +9,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import wold.catalog.Catalog;
 import wold.gateway.http.Response;
 import wold.gateway.signature.SignatureHeaders;
-import wold.placement.catalog.Catalog;
-import wold.placement.map.AccessKey;
-import wold.placement.map.Requester;
+import wold.metadata.AccessKey;
+import wold.metadata.Requester;
 import wold.runtime.LoopContext;
 import wold.transaction.client.Database;
 

@@ -1,13 +1,14 @@
 package wold.gateway.api;
 
+import wold.catalog.Catalog;
 import wold.expression.ExpressionCompiler;
+import wold.gateway.api.item.LoopPatterns;
 import wold.gateway.json.JsonReader;
-import wold.placement.catalog.Catalog;
 import wold.runtime.LoopContext;
 import wold.transaction.client.Database;
 
 /** What the operations of one loop share. */
-record ApiContext(
+public record ApiContext(
         Database database,
         Catalog catalog,
         String region,

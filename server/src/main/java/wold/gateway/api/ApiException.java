@@ -3,7 +3,7 @@ package wold.gateway.api;
 import wold.gateway.http.Response;
 
 /** Ends the preparation of a request with an error response. It has no stack trace. */
-final class ApiException extends RuntimeException {
+public final class ApiException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final ApiError error;
@@ -17,7 +17,7 @@ final class ApiException extends RuntimeException {
         return error;
     }
 
-    Response toResponse() {
+    public Response toResponse() {
         return error.toResponse(String.valueOf(getMessage()));
     }
 }

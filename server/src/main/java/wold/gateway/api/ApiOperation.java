@@ -2,7 +2,20 @@ package wold.gateway.api;
 
 import java.util.List;
 import java.util.function.Function;
-import wold.placement.map.AccessKey;
+import wold.gateway.api.admin.AccessKeyRequests;
+import wold.gateway.api.item.BatchGetRequest;
+import wold.gateway.api.item.BatchWriteRequest;
+import wold.gateway.api.item.GetRequests;
+import wold.gateway.api.item.RangeRequest;
+import wold.gateway.api.item.TransactWriteRequest;
+import wold.gateway.api.item.TransactionStatusRequests;
+import wold.gateway.api.item.WriteItemRequest;
+import wold.gateway.api.item.WriteKind;
+import wold.gateway.api.table.CreateTableRequest;
+import wold.gateway.api.table.PublishTablesRequest;
+import wold.gateway.api.table.TableRequests;
+import wold.gateway.api.table.TimeToLiveRequests;
+import wold.metadata.AccessKey;
 
 /**
  * An operation of the API.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import wold.gateway.http.Response;
 import wold.load.Refusal;
-import wold.placement.map.MapStatus;
+import wold.metadata.MapStatus;
 import wold.runtime.Invariants;
 import wold.transaction.protocol.Result;
 import wold.transaction.support.RequestMemory;
@@ -24,7 +24,7 @@ public final class Failures {
             "Another request with this invocation id and body was executed, and its target has changed since. This request had no effect");
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
             "Requested resource not found: a table was deleted during the request");
-    static final Response NEWER_TABLE = ApiError.UNAVAILABLE.toResponse(
+    public static final Response NEWER_TABLE = ApiError.UNAVAILABLE.toResponse(
             NOT_STARTED
                     + "by its arrival or its X-Amz-Date, it may have been sent before the table of this name was created. Sign it again, and check the clients' clocks");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
@@ -62,7 +62,7 @@ public final class Failures {
         return error.toResponse(prefix + refusal.getMessage());
     }
 
-    static Response describeResult(Result result) {
+    public static Response describeResult(Result result) {
         return switch (result) {
             case Result.Refused(Result.Cause cause, Refusal refusal) ->
                 switch (cause) {
@@ -93,7 +93,7 @@ public final class Failures {
     }
 
     /** Describes a failed change of {@code subject}, such as "Table: accounts". */
-    static Response describeStatus(MapStatus status, String subject, String protection) {
+    public static Response describeStatus(MapStatus status, String subject, String protection) {
         return switch (status) {
             case ALREADY_EXISTS -> ApiError.RESOURCE_IN_USE.toResponse(subject + " already exists");
             case NOT_FOUND ->

@@ -3,9 +3,9 @@ package wold.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
 import wold.gateway.json.Violations;
 import wold.item.Digest;
-import wold.runtime.ByteWriter;
 
 /** Derives the ledger's identifiers. The first byte keeps tokens and the ids of plain writes apart. */
 public final class RequestDigests {
@@ -28,12 +28,12 @@ public final class RequestDigests {
         return Digest.compute(input.getArray(), 0, input.getLength());
     }
 
-    void beginPayload() {
+    public void beginPayload() {
         input = input.getArray().length > MAX_RETAINED_BYTES ? new ByteWriter(256) : input.truncate(0);
     }
 
     /** {@code keyAttributes} is null if {@code program} contains them. */
-    void addPayloadAction(String tableName, byte[] program, byte @Nullable [] keyAttributes) {
+    public void addPayloadAction(String tableName, byte[] program, byte @Nullable [] keyAttributes) {
         input.writeByte(tableName.length());
         for (int index = 0; index < tableName.length(); index++) {
             input.writeByte(tableName.charAt(index));
@@ -42,7 +42,7 @@ public final class RequestDigests {
     }
 
     /** Returns the digest of the actions since {@link #beginPayload}, which a table's deletion does not change. */
-    Digest digestPayload() {
+    public Digest digestPayload() {
         Digest digest = Digest.compute(input.getArray(), 0, input.getLength());
         beginPayload();
         return digest;

@@ -1,7 +1,7 @@
 package wold.gateway.api;
 
 import wold.item.TableHistory;
-import wold.runtime.ClusterClock;
+import wold.time.ClusterClock;
 
 /**
  * Orders a request's departure relative to a table's activation.
@@ -10,7 +10,7 @@ import wold.runtime.ClusterClock;
  * @param signedSeconds by the client's clock; negative without a signature
  * @param wallMillis an upper bound of the current time
  */
-record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
+public record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
     /** The resolution of a date, plus the time in which an undelayed request arrives. */
     private static final long EQUAL_DATE_WINDOW_MILLIS = 1_500;
 
@@ -18,7 +18,7 @@ record RequestTime(long arrivalMillis, long signedSeconds, long wallMillis) {
     private static final long MAX_OFFSET_SECONDS = 25;
 
     /** Returns whether the request may have been sent before the table got its name. */
-    boolean mayPrecedeActivation(TableHistory history) {
+    public boolean mayPrecedeActivation(TableHistory history) {
         long ageMillis = ClusterClock.getElapsedMillis(history.activationMillis(), arrivalMillis);
         return ageMillis < 0 || isDatedBeforeActivation(history, ageMillis < EQUAL_DATE_WINDOW_MILLIS ? 1 : 0);
     }

@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Items;
 import wold.item.KeyLayout;
-import wold.runtime.Clock;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
+import wold.time.Clock;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Result;
 
@@ -18,7 +18,7 @@ import wold.transaction.protocol.Result;
  * Estimates the sizes of tables for DescribeTable, so that no write has to count. A small table is read whole,
  * and a larger one is sampled in every shard.
  */
-final class TableSizes {
+public final class TableSizes {
     private static final int MAX_SAMPLE_ROWS = 1000;
     private static final int MAX_SAMPLE_BYTES = 4 << 20;
     private static final int MAX_SAMPLE_PAGES = 16;
@@ -31,7 +31,7 @@ final class TableSizes {
     private final Clock clock;
     private final Map<Integer, Sample> sampleByTableId = new HashMap<>();
 
-    record Size(long itemCount, long byteCount) {}
+    public record Size(long itemCount, long byteCount) {}
 
     TableSizes(Database database, Clock clock) {
         this.database = database;
@@ -39,7 +39,7 @@ final class TableSizes {
     }
 
     /** Passes the size to {@code callback}, now or later; or null if a shard does not answer. */
-    void estimateSize(int tableId, Consumer<@Nullable Size> callback) {
+    public void estimateSize(int tableId, Consumer<@Nullable Size> callback) {
         sampleByTableId.values().removeIf(sample -> sample.getAgeNanos() > MAX_AGE_NANOS);
         Sample recent = sampleByTableId.get(tableId);
         if (recent != null && (recent.size != null || recent.getAgeNanos() > SAMPLE_TIMEOUT_NANOS)) {

@@ -5,13 +5,14 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import wold.catalog.Catalog;
+import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.Violations;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
-import wold.placement.catalog.Catalog;
 
 /** Resolves table names and ARNs to key schemas through the catalog's cache. */
-final class Tables {
+public final class Tables {
     private static final Pattern ARN_PREFIX = Pattern.compile("arn:[^:]*:dynamodb:[^:]*:[^:]*:table/");
     private static final Pattern NAME = Pattern.compile("[a-zA-Z0-9_.-]+");
     private static final int MIN_NAME_CHARS = 3;
@@ -33,7 +34,8 @@ final class Tables {
     }
 
     /** Throws {@link ApiError#RESOURCE_NOT_FOUND} unless the cache has the table, and {@link ApiError#UNAVAILABLE} during its deletion. */
-    @SuppressWarnings("ReferenceEquality") // Another instance only costs a new schema.
+    @SuppressWarnings("ReferenceEquality")
+    public // Another instance only costs a new schema.
     KeySchema resolveTable(@Nullable String nameOrArn) {
         TableDefinition table = nameOrArn == null ? null : catalog.getTable(nameOrArn);
         if (table == null) {
@@ -59,13 +61,14 @@ final class Tables {
     }
 
     /** Returns whether {@link #resolveTable} would return an equal schema. */
-    @SuppressWarnings("ReferenceEquality") // Another instance only costs a new schema.
+    @SuppressWarnings("ReferenceEquality")
+    public // Another instance only costs a new schema.
     boolean isCurrent(KeySchema schema) {
         useCount++;
         return catalog.getTable(schema.getTable().name()) == schema.getTable();
     }
 
-    static String parseName(@Nullable String nameOrArn) {
+    public static String parseName(@Nullable String nameOrArn) {
         String name = Parameters.require(nameOrArn, "TableName");
         Matcher prefix = ARN_PREFIX.matcher(name);
         if (prefix.lookingAt()) {
@@ -83,7 +86,7 @@ final class Tables {
         return name;
     }
 
-    static String formatArn(String region, String name) {
+    public static String formatArn(String region, String name) {
         return "arn:aws:dynamodb:" + region + ":000000000000:table/" + name;
     }
 

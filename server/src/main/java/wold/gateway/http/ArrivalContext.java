@@ -2,7 +2,7 @@ package wold.gateway.http;
 
 import io.netty.channel.Channel;
 import java.util.function.ToIntFunction;
-import wold.runtime.ClusterClock;
+import wold.time.ClusterClock;
 
 /**
  * What a server needs to stamp its requests with their arrival.

@@ -3,7 +3,7 @@ package wold.gateway.http;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import wold.load.AdmissionPolicy;
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 /** Bounds what new connections cost one loop, and keeps the status pages reachable at the connection limit. */
 final class ConnectionAdmission {

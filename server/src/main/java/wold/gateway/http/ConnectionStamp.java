@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import wold.runtime.ArrivalBound;
+import wold.time.ArrivalBound;
 
 /**
  * The arrival stamp of the requests that one connection completes. It must be first in the pipeline, to count the socket's

@@ -10,10 +10,10 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2HeadersDecoder;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import wold.codec.ByteReader;
+import wold.codec.DecodingException;
 import wold.gateway.http.HpackTable.Field;
 import wold.gateway.http.HpackTable.NameKind;
-import wold.runtime.ByteReader;
-import wold.runtime.DecodingException;
 
 /**
  * Decodes one connection's header blocks (RFC 7541) into {@link HeaderList}s, without copying the values that are not

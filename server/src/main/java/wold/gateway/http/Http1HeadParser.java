@@ -5,8 +5,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import wold.codec.AsciiScans;
 import wold.gateway.header.HeaderName;
-import wold.runtime.AsciiScans;
 
 /**
  * Parses the usual head of an API request: {@code POST /}, complete in the input, with printable ASCII headers, one

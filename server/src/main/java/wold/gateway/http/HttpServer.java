@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.load.AdmissionPolicy;
-import wold.runtime.Clock;
-import wold.runtime.TimerWheel;
+import wold.time.Clock;
+import wold.time.TimerWheel;
 
 /** The client connections of one event loop. Only that loop calls it. */
 public final class HttpServer {

@@ -3,7 +3,7 @@ package wold.gateway.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 /**
  * Bounds the time that one loop iteration spends on decoding and dispatching requests. Connections with further input

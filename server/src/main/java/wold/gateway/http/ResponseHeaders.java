@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 
 /** The headers that responses carry in every HTTP version. */
 final class ResponseHeaders {

@@ -3,7 +3,7 @@ package wold.gateway.json;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 
 /** Collects a {@link JsonDocument}. */
 final class DocumentBuffer extends OutputStream {

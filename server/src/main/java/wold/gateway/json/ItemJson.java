@@ -7,10 +7,10 @@ import java.util.Base64;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
+import wold.codec.AsciiScans;
+import wold.codec.ByteWriter;
 import wold.item.Value;
 import wold.item.ValueType;
-import wold.runtime.AsciiScans;
-import wold.runtime.ByteWriter;
 
 /**
  * Converts one encoded container to DynamoDB's JSON form, in resumable steps. Its names and strings are UTF-8 already, and

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 
 /** Writes response bodies, and encoded items in DynamoDB's JSON form. */
 public final class Json {

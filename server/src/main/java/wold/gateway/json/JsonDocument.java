@@ -3,7 +3,7 @@ package wold.gateway.json;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 
 /**
  * A JSON text as a sequence of chunks. An item's JSON can have over 60 times its encoded length, so a large document

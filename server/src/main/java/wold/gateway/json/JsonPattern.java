@@ -4,10 +4,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import wold.codec.ByteWriter;
 import wold.item.ItemWriter;
 import wold.item.ScalarList;
 import wold.item.ValueType;
-import wold.runtime.ByteWriter;
 
 /**
  * A JSON text whose attribute values of the types S, N and B are variables. A text that matches has the same structure,

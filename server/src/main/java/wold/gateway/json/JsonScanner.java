@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
+import wold.codec.AsciiScans;
 import wold.item.ValidationException;
-import wold.runtime.AsciiScans;
 
 /**
  * The tokens of a JSON text, read in place. A string of plain ASCII is a slice of the input; Jackson decodes all others.

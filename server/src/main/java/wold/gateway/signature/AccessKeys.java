@@ -2,7 +2,7 @@ package wold.gateway.signature;
 
 import java.security.SecureRandom;
 import java.util.HexFormat;
-import wold.placement.map.AccessKey;
+import wold.metadata.AccessKey;
 
 /** Generates credentials with the lengths of AWS's: an id of 20 characters and a secret of 40. */
 public final class AccessKeys {

@@ -3,9 +3,9 @@ package wold.gateway.signature;
 import io.netty.util.AsciiString;
 import java.security.DigestException;
 import java.security.MessageDigest;
+import wold.codec.AsciiScans;
+import wold.codec.ByteWriter;
 import wold.item.Digest;
-import wold.runtime.AsciiScans;
-import wold.runtime.ByteWriter;
 
 /** Builds the SigV4 canonical form of a {@code POST /} request and signs it. One thread reuses an instance. */
 final class CanonicalRequest {

@@ -14,7 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.header.HeaderName;
-import wold.placement.map.AccessKey;
+import wold.metadata.AccessKey;
 
 /** Checks the SigV4 signature of {@code POST /} requests. One thread may use an instance. */
 public final class SignatureVerifier {

@@ -1,6 +1,6 @@
 package wold.gateway.signature;
 
-import wold.placement.map.AccessKey;
+import wold.metadata.AccessKey;
 
 /** The result of checking a request's signature. */
 public sealed interface Verification {

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import wold.metadata.AccessKey;
+import wold.metadata.PlacementSettings;
 import wold.node.NodeIdentity;
-import wold.placement.map.AccessKey;
-import wold.placement.map.PlacementSettings;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.transaction.support.TransactionSettings;
@@ -72,7 +72,7 @@ public record ClusterConfig(
                 : MemberConfig.readMembers(table, "founders");
         int shardCount = table.getInt("shards", 1, Topology.MAX_SHARD_COUNT, NodeIdentity.DEFAULT_SHARD_COUNT);
         int replicaCount = table.getInt("replicas", 3, 5, NodeIdentity.DEFAULT_REPLICA_COUNT);
-        List<String> sites = table.runConstructor(() -> Topology.createFounding(founders, shardCount, replicaCount))
+        List<String> sites = table.runConstructor(() -> Topology.createBootstrap(founders, shardCount, replicaCount))
                 .getSites();
         return new ClusterConfig(
                 table.parseString("cluster_id", ClusterConfig::checkIdentifier),

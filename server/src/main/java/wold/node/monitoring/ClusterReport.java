@@ -32,7 +32,7 @@ public record ClusterReport(
     /** A current or removed member. */
     public record Node(int id, String name, String site, String endpoint, NodeEntry.State state) {}
 
-    static ClusterReport createFrom(Topology topology) {
+    public static ClusterReport createFrom(Topology topology) {
         return new ClusterReport(
                 topology.getNodes().stream()
                         .map(node -> new Node(

@@ -28,7 +28,7 @@ import wold.transaction.support.TransactionStatistics;
 import wold.transport.TransportCounters;
 
 /** One scrape in the Prometheus text format. It needs no signature, so it holds no table name and no key. */
-final class Metrics {
+public final class Metrics {
     private static final PrometheusRegistry JVM_REGISTRY = new PrometheusRegistry();
     private static final long[] LATENCY_BOUNDS_MILLIS = {5, 25, 50, 75, 100, 150, 200, 300, 500, 1000, 2000};
     private static final double NANOS_PER_SECOND = 1e9;
@@ -43,7 +43,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static Response renderMetrics(ProcessSnapshot snapshot) {
+    public static Response renderMetrics(ProcessStatus snapshot) {
         Metrics scrape = new Metrics();
         JVM_REGISTRY.scrape().forEach(scrape.metrics::metricSnapshot);
         scrape.addRequestMetrics(snapshot);
@@ -63,7 +63,7 @@ final class Metrics {
         return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray(), Response.NO_RETRY_HINT);
     }
 
-    private void addRequestMetrics(ProcessSnapshot snapshot) {
+    private void addRequestMetrics(ProcessStatus snapshot) {
         addCounters(
                 "requests",
                 "Client requests by result",
@@ -108,7 +108,7 @@ final class Metrics {
                 .build());
     }
 
-    private void addTransactionMetrics(ProcessSnapshot snapshot) {
+    private void addTransactionMetrics(ProcessStatus snapshot) {
         addCounters(
                 "transactions",
                 "Attempts that this node coordinated, by outcome",
@@ -148,7 +148,7 @@ final class Metrics {
                         .sum());
     }
 
-    private void addReplicationMetrics(ProcessSnapshot snapshot) {
+    private void addReplicationMetrics(ProcessStatus snapshot) {
         NodeStatus status = snapshot.status();
         addGauge(
                 "shards",
@@ -198,7 +198,7 @@ final class Metrics {
                         "installed", snapshot.sumRaft(RaftStatistics::installedSnapshotCount)));
     }
 
-    private void addStorageMetrics(ProcessSnapshot snapshot) {
+    private void addStorageMetrics(ProcessStatus snapshot) {
         StorageStatistics storage = snapshot.status().storage();
         addCounter("wal_syncs", "Syncs of the write-ahead log", storage.syncCount());
         addCounter("wal_sync_seconds", "Time spent in those syncs", (double) storage.syncNanos() / NANOS_PER_SECOND);
@@ -217,7 +217,7 @@ final class Metrics {
                 snapshot.getPressure() == LoopStorage.Pressure.NONE ? 0 : 1);
     }
 
-    private void addProcessMetrics(ProcessSnapshot snapshot) {
+    private void addProcessMetrics(ProcessStatus snapshot) {
         TransportCounters transport = snapshot.transport();
         addGauge("ready", "1 if /ready answers 200", snapshot.findUnreadyReason() == null ? 1 : 0);
         addGauge("warming_up", "1 until the JVM has compiled the code of a failover", snapshot.warmingUp() ? 1 : 0);

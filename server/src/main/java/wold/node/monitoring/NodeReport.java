@@ -52,7 +52,7 @@ public record NodeReport(
     public static final String OBSOLETE_DISK_ADVICE = "refuses a disk from before `wold cluster recover`"
             + " (start the node with the data directory that it had since, or on a new one; keep this one, which may hold the only copy of commits)";
 
-    public static final String FOUNDING_ADVICE =
+    public static final String BOOTSTRAP_ADVICE =
             "is empty, as are the other replicas (for a new cluster run `wold cluster found`; otherwise bring the disks back, or see `wold cluster recover`)";
 
     /** {@code awaitedNodeId} is 0 unless the reason refers to a node. */
@@ -61,7 +61,7 @@ public record NodeReport(
     /** {@code key} is users' data. */
     public record ContendedKey(String table, String key, long conflictCount) {}
 
-    static NodeReport createFrom(ProcessSnapshot snapshot) {
+    public static NodeReport createFrom(ProcessStatus snapshot) {
         NodeStatus status = snapshot.status();
         return new NodeReport(
                 status.self().id(),
@@ -100,7 +100,7 @@ public record NodeReport(
                 .toList();
     }
 
-    static String formatKey(KeySchema schema, byte[] key) {
+    public static String formatKey(KeySchema schema, byte[] key) {
         return Items.decode(schema.decodeKey(key)).entrySet().stream()
                 .map(attribute -> attribute.getKey() + " = "
                         + (attribute.getValue() instanceof byte[] bytes

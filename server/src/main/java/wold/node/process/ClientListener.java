@@ -4,8 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.function.ObjLongConsumer;
-import wold.runtime.ArrivalBound;
-import wold.runtime.ClusterClock;
+import wold.time.ArrivalBound;
+import wold.time.ClusterClock;
 
 /** Accepts client connections, each with a cluster time that precedes the arrival of its first byte. */
 public final class ClientListener {

@@ -178,7 +178,7 @@ final class NodeFactory {
     }
 
     private static String formatFingerprint(NodeConfig config) {
-        return HexFormat.of().toHexDigits(config.identity().createFoundingMap().clusterId());
+        return HexFormat.of().toHexDigits(config.identity().createBootstrapMap().clusterId());
     }
 
     /** A node that the map does not list may be joining, or may be known to a newer map. */

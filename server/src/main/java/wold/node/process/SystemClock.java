@@ -7,9 +7,9 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import wold.runtime.Clock;
 import wold.runtime.Invariants;
 import wold.storage.file.Libc;
+import wold.time.Clock;
 
 /**
  * The operating system's clocks. Monotonic time is that of the hardware: a time daemon can slew {@link System#nanoTime} by

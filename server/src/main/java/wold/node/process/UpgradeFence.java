@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.Upgrade;
-import wold.runtime.Clock;
+import wold.metadata.ClusterMap;
+import wold.metadata.Upgrade;
+import wold.time.Clock;
 import wold.transport.netty.UpgradeCheck;
 
 /** Separates the cluster from nodes that were added during an upgrade that it has rolled back. */

@@ -5,8 +5,8 @@ import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.node.NodeLoop;
 import wold.runtime.KeyRange;
-import wold.transaction.snapshot.SnapshotClient;
-import wold.transaction.snapshot.SnapshotResult;
+import wold.transaction.backup.SnapshotClient;
+import wold.transaction.backup.SnapshotResult;
 
 /**
  * Creates, reads and releases one snapshot of a {@link ShadowCluster}. Without it, a cluster's first backup deoptimizes

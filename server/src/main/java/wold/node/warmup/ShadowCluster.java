@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import wold.metadata.AccessKey;
 import wold.node.NodeIdentity;
 import wold.node.NodeSettings;
-import wold.placement.map.AccessKey;
 import wold.routing.Member;
-import wold.runtime.Clock;
 import wold.storage.environment.StorageSettings;
+import wold.time.Clock;
 
 /**
  * Six nodes with their own clock, network and disks, all in memory and on one thread. It holds no reference to a real

@@ -28,7 +28,7 @@ final class ShadowNode implements Network, AutoCloseable {
     final Node node;
     boolean isIsolated;
     boolean isPaused;
-    private boolean isFounded;
+    private boolean isBootstrapped;
 
     private final ShadowCluster cluster;
     private final List<Loop> loops = new ArrayList<>();
@@ -105,9 +105,9 @@ final class ShadowNode implements Network, AutoCloseable {
             return;
         }
         runTasks(storageTasks);
-        if (isTickDue && !isFounded) {
-            isFounded = loops.stream()
-                            .mapToInt(loop -> loop.components.getRaft().foundShards(identity.shardCount() + 1))
+        if (isTickDue && !isBootstrapped) {
+            isBootstrapped = loops.stream()
+                            .mapToInt(loop -> loop.components.getRaft().bootstrapShards(identity.shardCount() + 1))
                             .sum()
                     == 0;
         }
@@ -124,7 +124,7 @@ final class ShadowNode implements Network, AutoCloseable {
     }
 
     @Override
-    public void sendFrame(int lane, int nodeId, byte[] array, int length) {
+    public void sendFrame(int pool, int nodeId, byte[] array, int length) {
         cluster.sendFrame(this, nodeId, array, length);
     }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
-import wold.placement.map.ControlMessage.Heartbeat;
+import wold.metadata.ControlMessage.Heartbeat;
 import wold.routing.Move;
 import wold.routing.Topology;
 

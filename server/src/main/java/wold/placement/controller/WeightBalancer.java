@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
-import wold.placement.map.ControlMessage.Heartbeat;
+import wold.metadata.ControlMessage.Heartbeat;
 import wold.routing.LeaderPlacement;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;

@@ -7,6 +7,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
@@ -14,9 +16,8 @@ import wold.raft.RaftMessage.Ballot;
 import wold.raft.log.Configuration;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
+import wold.raft.recovery.Recovery;
 import wold.raft.replication.Progress;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 
 /**
  * Campaigns and votes. Voters that have lost the leader start a pre-vote in preference order. A candidate keeps

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.raft.ShardPlacement;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 
 /**
  * The members of a group. It applies from the moment that its entry is appended.

@@ -3,8 +3,8 @@ package wold.raft.log;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /**
  * Orders the disks on which one member has held a replica. Each recovery claims a higher upper half, and

@@ -3,7 +3,7 @@ package wold.raft.log;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.OffHeapBlock;
 
 /** The first bytes of a replayed {@link RaftLog}, by their offsets in it, outside the heap. */

@@ -1,7 +1,7 @@
 package wold.raft.log;
 
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.Generations;
 
 /**

@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.runtime.CacheLines;
-import wold.runtime.DecodingException;
 import wold.runtime.Invariants;
 
 /**

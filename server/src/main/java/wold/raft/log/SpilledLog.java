@@ -4,8 +4,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /**
  * The applied entries just before a {@link RaftLog}'s base that a member still lacks. They are on disk, so that a member

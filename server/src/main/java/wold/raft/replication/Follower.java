@@ -3,12 +3,12 @@ package wold.raft.replication;
 import static wold.runtime.PeerStatus.NO_NODE;
 
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
-import wold.raft.RollbackDetector;
 import wold.raft.log.RaftLog;
-import wold.runtime.ByteReader;
+import wold.raft.recovery.RollbackDetector;
 import wold.runtime.Invariants;
 import wold.runtime.LoopStorage;
 

@@ -7,12 +7,12 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
 import wold.raft.log.Configuration;
 import wold.raft.log.RaftLog;
-import wold.runtime.ByteReader;
 import wold.runtime.Invariants;
 
 /**

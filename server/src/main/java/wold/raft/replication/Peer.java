@@ -1,8 +1,8 @@
 package wold.raft.replication;
 
 import java.util.ArrayDeque;
+import wold.codec.DecodingException;
 import wold.raft.RaftLoop;
-import wold.runtime.DecodingException;
 
 /** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */
 public final class Peer {

@@ -1,11 +1,11 @@
 package wold.raft.replication;
 
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
 import wold.raft.log.RaftLog;
-import wold.runtime.ByteWriter;
 
 /** The leader's replication to one other member. */
 public final class Progress {

@@ -2,9 +2,9 @@ package wold.raft.replication;
 
 import java.util.Map;
 import java.util.TreeMap;
+import wold.codec.DecodingException;
 import wold.raft.RaftGroup;
 import wold.raft.RaftMessage;
-import wold.runtime.DecodingException;
 import wold.runtime.ShardStore;
 
 /** Writes one snapshot's chunks to the store in order. The sender's window bounds the chunks that wait. */

@@ -1,10 +1,10 @@
 package wold.raft.replication;
 
 import org.agrona.collections.Long2ObjectHashMap;
+import wold.codec.ByteReader;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
-import wold.runtime.ByteReader;
 
 /**
  * Tells followers which WAL batch a leader's loop has synced, with one message per sync and peer loop for all shards.

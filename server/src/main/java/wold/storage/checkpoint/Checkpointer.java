@@ -47,7 +47,7 @@ public final class Checkpointer {
     /** A longer step has waited for the core or the disk, and earns no longer pause. */
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Compaction can free a deleted table or a replaced generation only after a checkpoint. */
+    /** Compaction can free a deleted table or a replaced store version only after a checkpoint. */
     private static final long FULL_DISK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

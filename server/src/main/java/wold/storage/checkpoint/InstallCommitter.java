@@ -20,7 +20,7 @@ public final class InstallCommitter {
 
     /** {@code onDurable} runs on the log executor. */
     public record Install(
-            int shard, int generation, @Nullable SortedFile file, Runnable onDurable) {}
+            int shard, int storeVersion, @Nullable SortedFile file, Runnable onDurable) {}
 
     public InstallCommitter(StorageContext context, RecoveredDisk disk) {
         this.context = context;
@@ -54,7 +54,7 @@ public final class InstallCommitter {
         StoreMetadata metadata = engine.getMetadata();
         List<SortedFile> files = new ArrayList<>();
         for (Install install : group) {
-            metadata = metadata.withInstall(install.shard(), install.generation());
+            metadata = metadata.withInstall(install.shard(), install.storeVersion());
             Optional.ofNullable(install.file()).ifPresent(files::add);
         }
         context.faults().reachFaultPoint("storage.installWritten");

@@ -31,7 +31,7 @@ public record RecoveredDisk(
         LogSegments segments,
         RecoveredLog recoveredLog,
         WriteAheadLog log,
-        Map<Integer, Integer> liveGenerations,
+        Map<Integer, Integer> liveStoreVersions,
         long installCount,
         DiskTrust trust) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredDisk.class);
@@ -118,7 +118,7 @@ public record RecoveredDisk(
             checkReplayLimit(metadata.maxReplayBytes(), context.settings(), recoveredLog.totalBytes());
             engine.completeRecovery(
                     metadata.withMaxReplayBytes(context.settings().maxReplayBytes()));
-            Map<Integer, Integer> liveGenerations = metadata.liveGenerations();
+            Map<Integer, Integer> liveStoreVersions = metadata.liveStoreVersions();
 
             boolean isRolledBack = lacksSyncedFrames(context, last);
             boolean isCurrent = !isRolledBack && isCurrent(context, last);
@@ -133,7 +133,7 @@ public record RecoveredDisk(
             // This frame makes the identity durable before the marker names it, and overwrites a torn tail.
             long lastSequence = frameWriter.writeFrame(List.of(), installCount).sequence();
             WriteAheadLog log = new WriteAheadLog(context, frameWriter, lastSequence, installCount);
-            return new RecoveredDisk(engine, segments, recoveredLog, log, liveGenerations, installCount, trust);
+            return new RecoveredDisk(engine, segments, recoveredLog, log, liveStoreVersions, installCount, trust);
         } catch (StorageException | IllegalStateException e) {
             segments.close();
             if (engine != null) {

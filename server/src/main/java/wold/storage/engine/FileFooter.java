@@ -1,7 +1,7 @@
 package wold.storage.engine;
 
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /**
  * The end of a sorted file.

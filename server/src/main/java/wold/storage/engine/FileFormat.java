@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * is 16 bytes of the block's first key, after the prefix that the whole section shares, and the block's end offset.
  */
 final class FileFormat {
-    /** The shard, generation, table and partition key hash. The filter also holds this prefix of each key. */
+    /** The shard, store version, table and partition key hash. The filter also holds this prefix of each key. */
     static final int COLLECTION_PREFIX_BYTES = 14;
 
     static final int ENTRY_KEY_BYTES = 2 * Long.BYTES;

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.Row;
 import wold.runtime.StorageException;
 import wold.runtime.Versions;
@@ -27,13 +27,13 @@ public final class Format1Converter {
     private static final int LINEAGE = 0;
     private static final int CHECKPOINT = 1;
     private static final int INSTALL_COUNT = 2;
-    private static final int LIVE_GENERATION = 3;
+    private static final int LIVE_STORE_VERSION = 3;
     private static final int REPLAY_LIMIT = 5;
     private static final int ATTRIBUTE_KEY_BYTES = 3;
 
     private final StorageContext context;
     private final Map<Integer, ByteReader> attributes = new HashMap<>();
-    private final SortedMap<Integer, Integer> liveGenerations = new TreeMap<>();
+    private final SortedMap<Integer, Integer> liveStoreVersions = new TreeMap<>();
     private final Map<Integer, SortedFileWriter> writersByPartition = new TreeMap<>();
     private @Nullable Engine engine;
 
@@ -65,7 +65,7 @@ public final class Format1Converter {
         int shard = EngineLayout.getShard(key);
         if (shard < 0) {
             readAttribute(row);
-        } else if (ByteBuffer.wrap(key).getInt(Short.BYTES) == liveGenerations.getOrDefault(shard, 0)) {
+        } else if (ByteBuffer.wrap(key).getInt(Short.BYTES) == liveStoreVersions.getOrDefault(shard, 0)) {
             writersByPartition
                     .computeIfAbsent(
                             openEngine().getPartitionIndex(key),
@@ -80,8 +80,8 @@ public final class Format1Converter {
         if (value == null) {
             throw StorageException.createDamage("attribute=" + attribute + " of the store fails its checksum");
         }
-        if (attribute == LIVE_GENERATION) {
-            liveGenerations.put(ByteBuffer.wrap(row.key()).getChar(ATTRIBUTE_KEY_BYTES) - 1, (int) value.readLong());
+        if (attribute == LIVE_STORE_VERSION) {
+            liveStoreVersions.put(ByteBuffer.wrap(row.key()).getChar(ATTRIBUTE_KEY_BYTES) - 1, (int) value.readLong());
         } else {
             attributes.put(attribute, value);
         }
@@ -94,7 +94,7 @@ public final class Format1Converter {
                     new StoreMetadata.Checkpoint(readNumber(CHECKPOINT), readNumber(CHECKPOINT)),
                     readNumber(INSTALL_COUNT),
                     attributes.containsKey(REPLAY_LIMIT) ? readNumber(REPLAY_LIMIT) : 0,
-                    liveGenerations,
+                    liveStoreVersions,
                     List.of());
             engine = Engine.createStore(context, metadata);
             engine.completeRecovery(metadata);

@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.Disk;
 import wold.runtime.KeyRange;
 import wold.runtime.StorageException;
@@ -72,7 +72,7 @@ record Manifest(long number, FileFormat format, StoreMetadata metadata, List<Lis
                 .writeLong(metadata.maxReplayBytes());
         writeList(
                 writer,
-                metadata.liveGenerations().entrySet(),
+                metadata.liveStoreVersions().entrySet(),
                 entry -> writer.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
         writeRanges(writer, metadata.obsoleteRanges());
     }
@@ -83,16 +83,16 @@ record Manifest(long number, FileFormat format, StoreMetadata metadata, List<Lis
                 new StoreMetadata.Checkpoint(reader.readLong(), reader.readLong()),
                 reader.readLong(),
                 reader.readLong(),
-                readGenerations(reader),
+                readStoreVersions(reader),
                 readRanges(reader));
     }
 
-    private static SortedMap<Integer, Integer> readGenerations(ByteReader reader) {
-        SortedMap<Integer, Integer> generations = new TreeMap<>();
+    private static SortedMap<Integer, Integer> readStoreVersions(ByteReader reader) {
+        SortedMap<Integer, Integer> storeVersions = new TreeMap<>();
         for (int count = reader.readVarint(); count > 0; count--) {
-            generations.put(reader.readVarint(), reader.readVarint());
+            storeVersions.put(reader.readVarint(), reader.readVarint());
         }
-        return generations;
+        return storeVersions;
     }
 
     private static void writeEntry(ByteWriter writer, Entry entry) {

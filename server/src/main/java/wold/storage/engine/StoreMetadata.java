@@ -17,15 +17,15 @@ import wold.storage.format.EngineLayout;
  * @param lineage the random number that this store shares with its log
  * @param installCount how many snapshots were installed
  * @param maxReplayBytes the {@link StorageSettings#maxReplayBytes} of the last start, or 0
- * @param liveGenerations by shard; a shard without an entry is in generation 0
- * @param obsoleteRanges the generations that an install has replaced, until a checkpoint or a start deletes them
+ * @param liveStoreVersions by shard; a shard without an entry is in store version 0
+ * @param obsoleteRanges the store versions that an install has replaced, until a checkpoint or a start deletes them
  */
 public record StoreMetadata(
         long lineage,
         Checkpoint checkpoint,
         long installCount,
         long maxReplayBytes,
-        SortedMap<Integer, Integer> liveGenerations,
+        SortedMap<Integer, Integer> liveStoreVersions,
         List<KeyRange> obsoleteRanges) {
     /**
      * The log frames that the store depends on.
@@ -40,20 +40,22 @@ public record StoreMetadata(
     }
 
     public StoreMetadata withCheckpoint(Checkpoint newCheckpoint) {
-        return new StoreMetadata(lineage, newCheckpoint, installCount, maxReplayBytes, liveGenerations, obsoleteRanges);
+        return new StoreMetadata(
+                lineage, newCheckpoint, installCount, maxReplayBytes, liveStoreVersions, obsoleteRanges);
     }
 
     public StoreMetadata withMaxReplayBytes(long newMaxReplayBytes) {
-        return new StoreMetadata(lineage, checkpoint, installCount, newMaxReplayBytes, liveGenerations, obsoleteRanges);
+        return new StoreMetadata(
+                lineage, checkpoint, installCount, newMaxReplayBytes, liveStoreVersions, obsoleteRanges);
     }
 
-    public StoreMetadata withInstall(int shard, int generation) {
-        SortedMap<Integer, Integer> generations = new TreeMap<>(liveGenerations);
-        generations.put(shard, generation);
+    public StoreMetadata withInstall(int shard, int storeVersion) {
+        SortedMap<Integer, Integer> storeVersions = new TreeMap<>(liveStoreVersions);
+        storeVersions.put(shard, storeVersion);
         List<KeyRange> ranges = new ArrayList<>(obsoleteRanges);
         ranges.add(EngineLayout.createPrefixRange(
-                EngineLayout.createPrefix(shard, liveGenerations.getOrDefault(shard, 0))));
-        return new StoreMetadata(lineage, checkpoint, installCount + 1, maxReplayBytes, generations, ranges);
+                EngineLayout.createPrefix(shard, liveStoreVersions.getOrDefault(shard, 0))));
+        return new StoreMetadata(lineage, checkpoint, installCount + 1, maxReplayBytes, storeVersions, ranges);
     }
 
     StoreMetadata withoutObsoleteRanges(List<KeyRange> deletedRanges) {
@@ -62,6 +64,6 @@ public record StoreMetadata(
         ranges.addAll(obsoleteRanges);
         deletedRanges.forEach(ranges::remove);
         return new StoreMetadata(
-                lineage, checkpoint, installCount, maxReplayBytes, liveGenerations, List.copyOf(ranges));
+                lineage, checkpoint, installCount, maxReplayBytes, liveStoreVersions, List.copyOf(ranges));
     }
 }

@@ -3,7 +3,7 @@ package wold.storage.environment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.Disk;
 import wold.storage.format.Envelope;
 

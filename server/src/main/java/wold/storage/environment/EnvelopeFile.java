@@ -2,8 +2,8 @@ package wold.storage.environment;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.Disk;
 import wold.runtime.StorageException;
 import wold.storage.format.Envelope;

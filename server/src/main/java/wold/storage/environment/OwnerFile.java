@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.Disk;
 import wold.runtime.Versions;
 import wold.storage.format.Envelope;

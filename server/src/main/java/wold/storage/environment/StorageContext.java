@@ -1,7 +1,7 @@
 package wold.storage.environment;
 
-import wold.runtime.Clock;
 import wold.runtime.FaultInjector;
+import wold.time.Clock;
 
 /** What the node-wide parts of storage share. */
 public record StorageContext(

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import wold.runtime.KeyRange;
 
 /**
- * The engine's keys. A row's key follows a prefix of {@code shard + 1} (two bytes) and the shard's generation (four).
- * Installing a snapshot fills a new generation and then switches to it.
+ * The engine's keys. A row's key follows a prefix of {@code shard + 1} (two bytes) and the shard's store version (four).
+ * Installing a snapshot fills a new store version and then switches to it.
  */
 public final class EngineLayout {
     public static final int PREFIX_BYTES = 6;
@@ -14,10 +14,10 @@ public final class EngineLayout {
 
     private EngineLayout() {}
 
-    public static byte[] createPrefix(int shard, int generation) {
+    public static byte[] createPrefix(int shard, int storeVersion) {
         return ByteBuffer.allocate(PREFIX_BYTES)
                 .putShort((short) (shard + 1))
-                .putInt(generation)
+                .putInt(storeVersion)
                 .array();
     }
 

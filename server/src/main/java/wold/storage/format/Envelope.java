@@ -2,8 +2,8 @@ package wold.storage.format;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /** A version byte, a body, and a CRC32C of both. */
 public final class Envelope {

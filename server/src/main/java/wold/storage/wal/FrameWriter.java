@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongFunction;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 import wold.runtime.Disk;
 import wold.runtime.FaultInjector;
 import wold.runtime.Marker;

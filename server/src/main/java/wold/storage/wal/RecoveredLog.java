@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.Disk;
 import wold.runtime.StorageException;
 import wold.storage.format.FrameHeader;

@@ -2,7 +2,7 @@ package wold.storage.wal;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.Disk;
 import wold.runtime.StorageException;
 import wold.storage.format.Envelope;

@@ -7,7 +7,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 import wold.runtime.OffHeapBlock;
 import wold.runtime.PriorityTask;
 import wold.storage.environment.StorageContext;

@@ -2,7 +2,7 @@ package wold.transaction.client;
 
 import java.util.Arrays;
 import java.util.List;
-import wold.runtime.TimerWheel;
+import wold.time.TimerWheel;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Position;
 

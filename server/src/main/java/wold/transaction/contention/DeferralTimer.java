@@ -2,7 +2,7 @@ package wold.transaction.contention;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 /**
  * Times a loop's answers to Deferrals. Each is sent at the same age of its attempt, which does not depend on the item or

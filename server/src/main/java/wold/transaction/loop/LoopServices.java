@@ -1,16 +1,16 @@
 package wold.transaction.loop;
 
 import java.util.function.IntConsumer;
+import wold.codec.ByteWriter;
 import wold.ledger.LedgerPagePool;
 import wold.load.AdmissionPolicy;
 import wold.load.LoadControl;
 import wold.routing.Router;
-import wold.runtime.ByteWriter;
-import wold.runtime.ClusterClock;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
-import wold.runtime.TimerWheel;
+import wold.time.ClusterClock;
+import wold.time.TimerWheel;
 import wold.transaction.contention.ConflictModes;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.contention.DeferralTimer;

@@ -3,7 +3,7 @@ package wold.transaction.loop;
 import java.util.function.Supplier;
 import org.agrona.collections.Long2LongHashMap;
 import wold.routing.Router;
-import wold.runtime.TimerWheel;
+import wold.time.TimerWheel;
 import wold.transaction.support.TransactionSettings;
 
 /** Decides when an unanswered message between a coordinator and a participant is sent again. */

@@ -1,7 +1,7 @@
 package wold.transaction.participant;
 
 import java.util.List;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;

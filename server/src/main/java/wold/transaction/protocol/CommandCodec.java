@@ -4,9 +4,9 @@ import static wold.transaction.protocol.FieldCodec.readDigest;
 import static wold.transaction.protocol.FieldCodec.writeDigest;
 
 import java.util.List;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.ledger.RecordOrigin;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 
 /** The stored encoding of a {@link Command}: its type, then its body. {@link ShardState} reads only what it needs. */
 public final class CommandCodec {

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.item.KeyLayout;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 import wold.runtime.ShardStore;
 
 /**

@@ -1,8 +1,8 @@
 package wold.transaction.protocol;
 
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /** An item in the first pass of a multi-shard read. A null value is an absent item. */
 public record ItemVersions(

@@ -10,9 +10,9 @@ import static wold.transaction.protocol.FieldCodec.writePosition;
 import static wold.transaction.protocol.FieldCodec.writeReasons;
 
 import java.util.List;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.DecodingException;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.runtime.Outbox;
 
 /** The encoding of a {@link Message}. */

@@ -1,9 +1,9 @@
 package wold.transaction.protocol;
 
 import java.util.List;
+import wold.codec.ByteWriter;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
-import wold.runtime.ByteWriter;
 
 /** One item's part of a write: its key, and a program that {@code wold.expression.WriteEvaluator} evaluates. */
 public record Operation(byte[] key, byte[] program) {

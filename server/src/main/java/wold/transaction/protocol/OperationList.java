@@ -4,10 +4,10 @@ import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.item.KeyLayout;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.DecodingException;
 
 /** Operations that stay encoded, so that a coordinator routes and forwards them without an object for each. */
 public final class OperationList extends AbstractList<Operation> implements RandomAccess {

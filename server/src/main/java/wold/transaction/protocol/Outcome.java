@@ -1,7 +1,7 @@
 package wold.transaction.protocol;
 
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 
 /** How an attempt or a plain write ended, as the ledger stores it. */
 public sealed interface Outcome {

@@ -5,8 +5,8 @@ import static wold.transaction.protocol.FieldCodec.readList;
 import static wold.transaction.protocol.FieldCodec.writeDigest;
 import static wold.transaction.protocol.FieldCodec.writeList;
 
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.KeyRange;
 
 /** The encoding of a {@link Request}. */

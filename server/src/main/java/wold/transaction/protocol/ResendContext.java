@@ -1,10 +1,10 @@
 package wold.transaction.protocol;
 
 import java.util.List;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.item.RestorePoint;
 import wold.ledger.RecordOrigin;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 
 /**
  * What decides whether a ledger record of a request's token still answers that request.

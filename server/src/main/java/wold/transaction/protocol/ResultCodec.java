@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.load.Refusal;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.DecodingException;
 import wold.runtime.Row;
 
 /** The encoding of a {@link Result}, in replies and in the ledger. */

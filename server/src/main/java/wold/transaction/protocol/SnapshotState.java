@@ -1,8 +1,8 @@
 package wold.transaction.protocol;
 
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.item.Digest;
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
 
 /**
  * A shard's latest snapshot. docs/backup.md has the rules.

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
-import wold.runtime.TimerWheel;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.Caller;
 
 /**

@@ -1,6 +1,6 @@
 package wold.transaction.replica;
 
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
 import wold.transaction.protocol.SnapshotState;

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;

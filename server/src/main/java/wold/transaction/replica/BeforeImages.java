@@ -1,7 +1,7 @@
 package wold.transaction.replica;
 
 import java.nio.ByteBuffer;
-import wold.runtime.ByteWriter;
+import wold.codec.ByteWriter;
 import wold.runtime.KeyRange;
 
 /**

@@ -2,7 +2,7 @@ package wold.transaction.replica;
 
 import java.util.ArrayList;
 import java.util.List;
-import wold.runtime.ByteReader;
+import wold.codec.ByteReader;
 import wold.runtime.CacheLines;
 import wold.runtime.Invariants;
 

@@ -13,7 +13,7 @@ import wold.ledger.RecordOrigin;
 import wold.ledger.TokenLedger;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
-import wold.runtime.TimerWheel;
+import wold.time.TimerWheel;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;

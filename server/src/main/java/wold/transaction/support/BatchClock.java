@@ -1,6 +1,6 @@
 package wold.transaction.support;
 
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 /** Returns a constant time during a batch of messages, whose votes would otherwise each read the system's clock twice. */
 public final class BatchClock implements Clock {

@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import wold.runtime.DecodingException;
+import wold.codec.DecodingException;
 
 /**
  * The frames of one connection. Each is a length, a CRC32C of what follows, the send time in wall-clock microseconds (0

@@ -5,7 +5,7 @@ import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
-import wold.runtime.DecodingException;
+import wold.codec.DecodingException;
 
 /**
  * The compressed form of a payload: its length and one LZ4 block. Items repeat their attribute names and keys, so this

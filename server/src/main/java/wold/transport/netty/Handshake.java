@@ -2,9 +2,9 @@ package wold.transport.netty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import wold.runtime.ByteReader;
-import wold.runtime.ByteWriter;
-import wold.runtime.DecodingException;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 
 /**
  * The first frame in each direction of a connection. Every protocol version has the fields through {@code receiverId}.

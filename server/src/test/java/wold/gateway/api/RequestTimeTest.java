@@ -6,7 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.item.RestorePoint;
 import wold.item.TableHistory;
-import wold.runtime.ClusterClock;
+import wold.time.ClusterClock;
 
 class RequestTimeTest {
     private static final long ACTIVATION_SECONDS = 1_800_000_000;

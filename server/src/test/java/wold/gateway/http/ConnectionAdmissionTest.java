@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import wold.load.AdmissionPolicy;
 import wold.load.PolicyFixture;
 import wold.load.Refusal;
-import wold.runtime.ClusterClock;
 import wold.runtime.ManualClock;
+import wold.time.ClusterClock;
 
 class ConnectionAdmissionTest {
     private final ManualClock clock = new ManualClock();

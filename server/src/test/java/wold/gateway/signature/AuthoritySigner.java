@@ -3,7 +3,7 @@ package wold.gateway.signature;
 import io.netty.util.AsciiString;
 import java.util.Map;
 import java.util.TreeMap;
-import wold.placement.map.AccessKey;
+import wold.metadata.AccessKey;
 
 /** Signs {@code :authority} instead of {@code host}, as the JavaScript SDK does over HTTP/2. */
 public final class AuthoritySigner {

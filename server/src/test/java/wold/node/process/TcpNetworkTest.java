@@ -25,8 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.metadata.Upgrade;
 import wold.node.config.LoopTiming;
-import wold.placement.map.Upgrade;
 import wold.runtime.Network;
 import wold.runtime.Versions;
 import wold.transport.netty.HandshakeFrames;
@@ -81,8 +81,8 @@ class TcpNetworkTest {
             network.registerPeer(peer.nodeId, "127.0.0.1:" + peer.port);
         }
 
-        void sendFrame(int lane, int receiverId, byte... frame) {
-            loops.get(Math.max(lane, 0)).execute(() -> network.sendFrame(lane, receiverId, frame, frame.length));
+        void sendFrame(int pool, int receiverId, byte... frame) {
+            loops.get(Math.max(pool, 0)).execute(() -> network.sendFrame(pool, receiverId, frame, frame.length));
         }
 
         void stopLoops() {
@@ -122,7 +122,7 @@ class TcpNetworkTest {
         member.network.setRemovedPeers(Set.of(isRemoved ? 2 : 3));
         member.network.setMembershipCheck(_ -> "id=2 belongs to another node");
         refused.registerPeer(member);
-        refused.sendFrame(Network.PROBE_LANE, 1, (byte) 1);
+        refused.sendFrame(Network.PROBE_POOL, 1, (byte) 1);
         assertThat(refused.failedNodeIds.take()).isEqualTo(1);
         assertThat(refused.network.isRefusedAsRemoved()).isEqualTo(isRemoved);
         assertThat(member.network.isRefusedAsRemoved()).isFalse();
@@ -135,7 +135,7 @@ class TcpNetworkTest {
         member.network.setUpgradeCheck(UpgradeFenceTest.createFence(1, () -> 200));
         added.network.setUpgradeCheck(UpgradeFenceTest.createFence(added.nodeId, () -> 100));
         added.registerPeer(member);
-        added.sendFrame(Network.PROBE_LANE, 1, (byte) 1);
+        added.sendFrame(Network.PROBE_POOL, 1, (byte) 1);
         assertThat(added.failedNodeIds.poll(10, SECONDS)).isEqualTo(1);
         assertThat(member.arrivals).isEmpty();
         assertThat(added.network.isUpgradeAbandoned()).isTrue();
@@ -151,10 +151,10 @@ class TcpNetworkTest {
         receiver.network.setUpgradeCheck(UpgradeFenceTest.createFence(1, () -> 200));
         sender.network.setUpgradeCheck(UpgradeFenceTest.createFence(2, upgradeId::get));
         sender.registerPeer(receiver);
-        sender.sendFrame(Network.PROBE_LANE, 1, (byte) 1);
+        sender.sendFrame(Network.PROBE_POOL, 1, (byte) 1);
         assertThat(receiver.arrivals.take().frame()).containsExactly(1);
         upgradeId.set(newUpgradeId);
-        sender.sendFrame(Network.PROBE_LANE, 1, (byte) 2);
+        sender.sendFrame(Network.PROBE_POOL, 1, (byte) 2);
         if (newUpgradeId == 200) {
             assertThat(receiver.arrivals.take().frame()).containsExactly(2);
             assertThat(sender.failedNodeIds).isEmpty();
@@ -176,7 +176,7 @@ class TcpNetworkTest {
         member.sendFrame(1, 2, (byte) 3);
         assertThat(removed.arrivals.poll(500, MILLISECONDS)).isNull();
         removed.sendFrame(0, 1, (byte) 4);
-        removed.sendFrame(Network.PROBE_LANE, 1, (byte) 5);
+        removed.sendFrame(Network.PROBE_POOL, 1, (byte) 5);
         assertThat(removed.failedNodeIds.take()).isEqualTo(1);
         assertThat(member.arrivals).isEmpty();
     }
@@ -218,12 +218,12 @@ class TcpNetworkTest {
         Peer first = new Peer(1);
         Peer second = new Peer(2);
         first.registerPeer(second);
-        first.sendFrame(Network.PROBE_LANE, 2, (byte) 1);
+        first.sendFrame(Network.PROBE_POOL, 2, (byte) 1);
         second.arrivals.take();
         second.stopLoops();
         assertThat(first.failedNodeIds.take()).isEqualTo(2);
         do {
-            first.sendFrame(Network.PROBE_LANE, 2, (byte) 1);
+            first.sendFrame(Network.PROBE_POOL, 2, (byte) 1);
         } while (first.failedNodeIds.poll(50, MILLISECONDS) == null);
     }
 
@@ -234,8 +234,8 @@ class TcpNetworkTest {
         Peer third = new Peer(3);
         first.registerPeer(stranger);
         first.network.registerPeer(4, "127.0.0.1:" + third.port);
-        first.sendFrame(Network.PROBE_LANE, 2, (byte) 1);
-        first.sendFrame(Network.PROBE_LANE, 4, (byte) 1);
+        first.sendFrame(Network.PROBE_POOL, 2, (byte) 1);
+        first.sendFrame(Network.PROBE_POOL, 4, (byte) 1);
         assertThat(List.of(first.failedNodeIds.take(), first.failedNodeIds.take()))
                 .containsExactlyInAnyOrder(2, 4);
         assertThat(stranger.arrivals).isEmpty();
@@ -247,8 +247,8 @@ class TcpNetworkTest {
     void answersAnotherProtocolVersionWithItsOwnAndCloses(int version) throws IOException {
         Peer second = new Peer(2);
         try (Socket toSecond = new Socket(InetAddress.getLoopbackAddress(), second.port)) {
-            int laneIndex = 0;
-            toSecond.getOutputStream().write(laneIndex);
+            int poolIndex = 0;
+            toSecond.getOutputStream().write(poolIndex);
             toSecond.getOutputStream().write(HandshakeFrames.encodeFrame(version, 2));
             toSecond.setSoTimeout(10_000);
             assertThat(new String(toSecond.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))

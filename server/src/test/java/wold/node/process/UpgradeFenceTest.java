@@ -7,21 +7,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wold.placement.map.AccessKey;
-import wold.placement.map.ClusterMap;
-import wold.placement.map.Upgrade;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.Upgrade;
 import wold.routing.Topologies;
-import wold.runtime.Clock;
+import wold.time.Clock;
 
 class UpgradeFenceTest {
     static final int ADDED_ID = 100_000;
 
-    private static final ClusterMap FOUNDING_MAP = ClusterMap.createFounding(
+    private static final ClusterMap BOOTSTRAP_MAP = ClusterMap.createBootstrap(
             Topologies.createTopology(1, 4, 3), new AccessKey("key", "secret", true, true, false));
     private static final int FOUNDER_ID =
-            FOUNDING_MAP.topology().getNodes().getFirst().getId();
+            BOOTSTRAP_MAP.topology().getNodes().getFirst().getId();
     private static final int OTHER_FOUNDER_ID =
-            FOUNDING_MAP.topology().getNodes().getLast().getId();
+            BOOTSTRAP_MAP.topology().getNodes().getLast().getId();
 
     private static final class ManualClock implements Clock {
         long nanos;
@@ -42,7 +42,7 @@ class UpgradeFenceTest {
     }
 
     private static ClusterMap createMap(long upgradeId) {
-        return FOUNDING_MAP.withVersion(5).withUpgrade(new Upgrade(upgradeId, ADDED_ID - 1));
+        return BOOTSTRAP_MAP.withVersion(5).withUpgrade(new Upgrade(upgradeId, ADDED_ID - 1));
     }
 
     @ParameterizedTest
@@ -60,7 +60,7 @@ class UpgradeFenceTest {
 
     @Test
     void acceptsEveryPeerWithoutAStoredMap() {
-        var fence = new UpgradeFence(FOUNDER_ID, () -> FOUNDING_MAP, true, new ManualClock());
+        var fence = new UpgradeFence(FOUNDER_ID, () -> BOOTSTRAP_MAP, true, new ManualClock());
         assertThat(fence.getUpgradeId()).isEqualTo(Upgrade.UNKNOWN_ID);
         assertThat(fence.findConflict(ADDED_ID, 100)).isNull();
     }

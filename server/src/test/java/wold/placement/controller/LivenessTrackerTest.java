@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import wold.placement.map.ControlMessage;
-import wold.placement.map.Health;
-import wold.placement.map.PlacementSettings;
+import wold.metadata.ControlMessage;
+import wold.metadata.Health;
+import wold.metadata.PlacementSettings;
 import wold.routing.NodeEntry;
 import wold.routing.Topologies;
 import wold.routing.Topology;

@@ -27,7 +27,7 @@ class RebalancerTest {
     private int finishedMoveCount;
 
     @Test
-    void leavesFoundingLayoutAlone() {
+    void leavesBootstrapLayoutAlone() {
         for (int nodesPerSite : List.of(2, 3, 7, 1000, 1500)) {
             Topology topology = createTopology(nodesPerSite, 1024, 5);
             assertThat(startMoves(topology)).isSameAs(topology);

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wold.item.KeyLayout;
 import wold.runtime.ManualClock;
-import wold.runtime.TimerWheel;
+import wold.time.TimerWheel;
 
 class ContentionTrackerTest {
     private static final long MILLISECOND_NANOS = 1_000_000;

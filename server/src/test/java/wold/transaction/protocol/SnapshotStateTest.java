@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
+import wold.codec.ByteReader;
 import wold.item.Digest;
-import wold.runtime.ByteReader;
 
 class SnapshotStateTest {
     @Test

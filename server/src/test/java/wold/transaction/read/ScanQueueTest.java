@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wold.runtime.ManualClock;
-import wold.runtime.TimerWheel;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.Caller;
 
 class ScanQueueTest {

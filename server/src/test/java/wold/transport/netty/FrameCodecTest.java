@@ -17,7 +17,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
-import wold.runtime.DecodingException;
+import wold.codec.DecodingException;
 
 class FrameCodecTest {
     private static final int MAX_LENGTH = 5000;

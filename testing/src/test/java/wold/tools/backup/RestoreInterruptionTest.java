@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
-import wold.node.monitoring.OperatorApi;
+import wold.node.admin.OperatorApi;
 import wold.runtime.Generations;
 import wold.tools.cluster.AdminClient;
 

@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import wold.node.snapshot.SnapshotApi;
+import wold.node.backup.SnapshotApi;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;

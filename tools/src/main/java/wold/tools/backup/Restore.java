@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import wold.item.TableDefinition;
-import wold.placement.map.TableDeletions;
+import wold.metadata.TableDeletions;
 import wold.tools.bench.Parallel;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;

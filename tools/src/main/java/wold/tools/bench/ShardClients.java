@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import wold.node.admin.OperatorApi;
 import wold.node.monitoring.ClusterReport;
-import wold.node.monitoring.OperatorApi;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.http.ClientSettings.Endpoint;
 

@@ -30,7 +30,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
-import wold.node.monitoring.OperatorApi;
+import wold.node.admin.OperatorApi;
 
 /** Sends signed operations to the nodes of a cluster file. Any thread may call it. */
 public final class AdminClient implements AutoCloseable {

@@ -15,9 +15,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.signature.AccessKeys;
+import wold.metadata.AccessKey;
 import wold.node.config.ClusterConfig;
 import wold.node.config.FoundersFile;
-import wold.placement.map.AccessKey;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.transport.netty.HostAndPort;
@@ -26,8 +26,8 @@ import wold.transport.netty.HostAndPort;
 public final class ClusterDirectory {
     static final String CONFIG_FILE = "cluster.toml";
     static final String FOUNDERS_FILE = "founders.txt";
-    private static final String FOUNDING_PENDING_FILE = "founding-pending";
-    private static final String DATA_FOUNDED_TEXT =
+    private static final String BOOTSTRAP_PENDING_FILE = "founding-pending";
+    private static final String DATA_BOOTSTRAPPED_TEXT =
             "The data shards are founded. `wold cluster found` deletes this file.\n";
     private static final String RECOVERY_PENDING_FILE = "recovery-pending";
     private static final String GENERATION_FILE = "recovery-generation";
@@ -78,7 +78,7 @@ public final class ClusterDirectory {
                 ? ShardCounts.computeDefault(founders)
                 : requestedShardCount;
         try {
-            Topology.createFounding(founders, shardCount, replicaCount);
+            Topology.createBootstrap(founders, shardCount, replicaCount);
         } catch (IllegalArgumentException exception) {
             throw new CommandException("cannot create the cluster: " + exception.getMessage(), exception);
         }
@@ -86,7 +86,7 @@ public final class ClusterDirectory {
             throw new CommandException(path + " has a cluster.toml but no cluster.json; use an empty directory");
         }
         PrivateFiles.writeText(path.resolve(FOUNDERS_FILE), FoundersFile.formatText(founders));
-        PrivateFiles.writeText(path.resolve(FOUNDING_PENDING_FILE), "`wold cluster found` deletes this file.\n");
+        PrivateFiles.writeText(path.resolve(BOOTSTRAP_PENDING_FILE), "`wold cluster found` deletes this file.\n");
         String clusterId = UUID.randomUUID().toString();
         AccessKey key = new AccessKey(file.accessKeyId(), file.secretAccessKey(), true, true);
         PrivateFiles.writeText(
@@ -108,22 +108,22 @@ public final class ClusterDirectory {
         }
     }
 
-    public boolean isFoundingPending() {
-        return Files.exists(path.resolve(FOUNDING_PENDING_FILE));
+    public boolean isBootstrapPending() {
+        return Files.exists(path.resolve(BOOTSTRAP_PENDING_FILE));
     }
 
-    /** Requires {@link #isFoundingPending}. */
-    boolean hasFoundedDataShards() {
-        return PrivateFiles.readText(path.resolve(FOUNDING_PENDING_FILE)).equals(DATA_FOUNDED_TEXT);
+    /** Requires {@link #isBootstrapPending}. */
+    boolean hasBootstrappedDataShards() {
+        return PrivateFiles.readText(path.resolve(BOOTSTRAP_PENDING_FILE)).equals(DATA_BOOTSTRAPPED_TEXT);
     }
 
-    void recordDataShardFounding() {
-        PrivateFiles.writeText(path.resolve(FOUNDING_PENDING_FILE), DATA_FOUNDED_TEXT);
+    void recordDataShardBootstrap() {
+        PrivateFiles.writeText(path.resolve(BOOTSTRAP_PENDING_FILE), DATA_BOOTSTRAPPED_TEXT);
         syncDirectory();
     }
 
-    void recordFounding() {
-        deleteFile(FOUNDING_PENDING_FILE);
+    void recordBootstrap() {
+        deleteFile(BOOTSTRAP_PENDING_FILE);
     }
 
     /** Returns whether a {@code cluster recover} may have changed the cluster, and none has succeeded since. */

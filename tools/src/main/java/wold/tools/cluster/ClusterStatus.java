@@ -246,7 +246,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             case TERM_OF_MEMBER ->
                 "cannot prove that its disk is current, and waits for "
                         + getNodeName(nodes.stream().map(NodeView::node), replica.awaitedNodeId());
-            case FOUNDING -> NodeReport.FOUNDING_ADVICE;
+            case BOOTSTRAP -> NodeReport.BOOTSTRAP_ADVICE;
             case LOST_DISKS -> NodeReport.LOST_DISKS_ADVICE;
             case OBSOLETE_DISK -> NodeReport.OBSOLETE_DISK_ADVICE;
             case CATCH_UP -> "catches up with the leader";

@@ -14,13 +14,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import wold.node.ReplicaInventory;
-import wold.node.ResetPlan;
-import wold.node.TransactionAudit;
-import wold.node.monitoring.OperatorApi;
-import wold.node.monitoring.ResetShardsOperation;
+import wold.node.admin.OperatorApi;
+import wold.node.admin.ResetShardsOperation;
+import wold.node.recovery.ReplicaInventory;
+import wold.node.recovery.ResetPlan;
+import wold.node.recovery.TransactionAudit;
 import wold.placement.MapReset;
-import wold.raft.ResetOrder;
+import wold.raft.recovery.ResetOrder;
 import wold.routing.Member;
 import wold.transaction.replica.AttemptRecords;
 
@@ -195,7 +195,7 @@ public final class DisasterRecovery {
 
     /** Ends with {@link #finishRecovery}. After an interruption, create and execute a new plan. */
     public void executePlan(ResetPlan plan, List<String> keptKeyIds) {
-        directory.recordFounding();
+        directory.recordBootstrap();
         plan.orders().stream().mapToInt(ResetOrder::generation).max().ifPresent(directory::recordUsedGeneration);
         findMetadataOrder(plan)
                 .ifPresent(order -> resetShards(List.of(order), plan.mapReset().withKeptKeyIds(keptKeyIds)));

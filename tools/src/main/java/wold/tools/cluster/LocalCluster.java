@@ -113,7 +113,7 @@ public final class LocalCluster implements AutoCloseable {
         return getProcess(getClusterFile().getNode(name)).isRunning();
     }
 
-    /** Heals the network, starts every node that is not running, founds a new cluster, and waits as {@link #start} does. */
+    /** Heals the network, starts every node that is not running, bootstraps a new cluster, and waits as {@link #start} does. */
     public void startNodes(boolean trustDisk) {
         endIsolation();
         List<ClusterFile.Node> stoppedNodes = getClusterFile().nodes().stream()
@@ -122,9 +122,9 @@ public final class LocalCluster implements AutoCloseable {
         try {
             stoppedNodes.forEach(node -> launchNode(node.name(), trustDisk));
             getClusterFile().nodes().forEach(this::waitUntilListening);
-            if (directory.isFoundingPending()) {
-                new ClusterFounding(directory)
-                        .foundCluster(() -> getClusterFile().nodes().forEach(this::checkRunning));
+            if (directory.isBootstrapPending()) {
+                new ClusterBootstrap(directory)
+                        .bootstrapCluster(() -> getClusterFile().nodes().forEach(this::checkRunning));
             }
             waitUntilServing();
         } catch (RuntimeException exception) {

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import wold.node.monitoring.OperatorApi;
+import wold.node.admin.OperatorApi;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 

@@ -9,8 +9,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.ClusterBootstrap;
 import wold.tools.cluster.ClusterDirectory;
-import wold.tools.cluster.ClusterFounding;
 import wold.tools.cluster.ClusterStatus;
 import wold.tools.cluster.DisasterRecovery;
 import wold.tools.cluster.LocalCluster;
@@ -37,8 +37,8 @@ public final class ClusterCommand {
     @Command(
             name = "found",
             description = "Make a newly deployed cluster serve, once all of its nodes run. Needed once.")
-    void foundCluster(@Mixin DirectoryOption directory) {
-        new ClusterFounding(new ClusterDirectory(directory.path)).foundCluster(() -> {});
+    void bootstrapCluster(@Mixin DirectoryOption directory) {
+        new ClusterBootstrap(new ClusterDirectory(directory.path)).bootstrapCluster(() -> {});
         System.out.println("Founded the cluster.");
     }
 

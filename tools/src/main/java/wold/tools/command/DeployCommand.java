@@ -59,7 +59,7 @@ public final class DeployCommand implements Runnable {
                 "New nodes: %d. Copy %s/HOST to each new host, and run `wold server --config NODE.toml` there for"
                         + " each node.%nThe access key is in %s%n",
                 addedCount, cluster.getPath().resolve("hosts"), cluster.getClusterFilePath());
-        if (cluster.isFoundingPending()) {
+        if (cluster.isBootstrapPending()) {
             System.out.println("Once every node runs: wold cluster found --dir " + cluster.getPath());
         }
     }

@@ -66,7 +66,7 @@ class DeploymentTest {
     void givesMachinesEqualSharesAndGatewaysNone() throws IOException {
         generateFiles("127.0.0.1 a 3\n127.0.0.2 a 4 1\n127.0.0.3 a 3\n127.0.0.4 a 3 3\n127.0.0.5 b\n127.0.0.6 c\n");
         NodeConfig config = NodeConfig.readFile(directory.resolve("out/hosts/127.0.0.2/a6.toml"));
-        Topology topology = config.identity().createFoundingMap().topology();
+        Topology topology = config.identity().createBootstrapMap().topology();
         assertThat(config.identity().self().gatewayOnly()).isTrue();
         assertThat(Arrays.stream(topology.listNodeIds("a"))
                         .filter(nodeId -> topology.getNode(nodeId).member().gatewayOnly())

@@ -26,9 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
-import wold.node.ResetPlan;
 import wold.node.config.NodeConfig;
-import wold.raft.ResetOrder;
+import wold.node.recovery.ResetPlan;
+import wold.raft.recovery.ResetOrder;
 import wold.tools.Main;
 
 /** Real node processes whose data directories are replaced. */
@@ -156,7 +156,7 @@ class DisasterRecoveryTest {
             }
             swapDisks("lost-" + expectedGeneration, null, "a0", "b0", "c0");
             waitForOutage("a0 is empty, as are the other replicas");
-            assertThatThrownBy(() -> new ClusterFounding(new ClusterDirectory(directory)).foundCluster(() -> {}))
+            assertThatThrownBy(() -> new ClusterBootstrap(new ClusterDirectory(directory)).bootstrapCluster(() -> {}))
                     .hasMessageContaining("has been founded already");
             ResetPlan plan = recovery.createPlan();
             assertThat(plan.orders()).extracting(ResetOrder::generation).containsOnly(expectedGeneration);

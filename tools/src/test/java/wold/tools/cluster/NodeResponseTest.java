@@ -12,8 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import wold.node.admin.OperatorApi;
 import wold.node.monitoring.ClusterReport;
-import wold.node.monitoring.OperatorApi;
 
 /** Responses that are incomplete, or come from an earlier release. */
 class NodeResponseTest {

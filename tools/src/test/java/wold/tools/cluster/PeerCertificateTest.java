@@ -112,7 +112,7 @@ class PeerCertificateTest implements Network.Receiver {
         sender.network().registerPeer(receiver.nodeId(), receiver.address());
         // A handshake that times out on a busy machine has no result, so the frame is resent.
         var _ = loops.scheduleWithFixedDelay(
-                () -> sender.network().sendFrame(Network.PROBE_LANE, receiver.nodeId(), new byte[1], 1),
+                () -> sender.network().sendFrame(Network.PROBE_POOL, receiver.nodeId(), new byte[1], 1),
                 0,
                 1,
                 TimeUnit.SECONDS);

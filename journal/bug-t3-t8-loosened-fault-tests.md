@@ -1,78 +1,0 @@
-# T3 to T8: fault tests that had been loosened
-
-**Found by** a review of the history. The stricter forms were run again, except where noted.
-
-## T3: slower shedding and weights (03c03de). Restored
-
-Restored in `LoadBalancingTest`: no node is overloaded for 180 s after shedding, the map is stable after the weights have changed, and a site's
-only node sheds within 3 s and gets its leaders back. The old count of half of the leaders was not restored, since a starved node now sheds all.
-
-Five stricter forms failed, and now pass:
-
-- `SlowNodeTest`: a slow node that refuses nothing sheds within 6 s.
-- `LoadBalancingTest`: a node with half of its CPU sheds within 3 s, and its leaders return to their site within three minutes. Weights even out
-  unequal CPUs, and a small disk, within two minutes.
-
-That commit slowed both mechanisms on purpose, because they followed the noise of shared hosts. The fixes keep those reasons:
-
-- Queueing is tolerated for 15 s only on a loop that runs for over half of the time, as in a load step. Any other slow node sheds all leaders after 2.5 s, and a starved one after 1.75 s.
-- Weights need one minute of evidence, which is twice the observed noise, and then go to their final values in one step. The moves are paced instead of the weights, so the
-  rebalancer sees the whole change and adds few peers.
-- Weights compared busy time, which includes the time that the host withholds, and so never falls for a starved node. They now compare utilization, and such a node takes back the leaders that fit.
-
-**Cost.** An imbalance that lasts between one and five minutes now moves replicas. Nothing was measured on real machines.
-
-## T4: map changes under starvation, and the 9 s isolation (88a7727). Fixed, with a replaced test
-
-`SlowNodeTest.mapStaysWhileLeadingMakesTheMachinesSlow` allowed no map change. Of 20 other schedules, 17 changed the map, and one the site order. There were two causes in the server:
-
-- A node shed its leaders when it was just above the threshold of saturation and the others just below, as with iterations of up to 44 and 20 ms. It must now lag four times as much.
-- A sudden stall caused a failover before any shedding, and the lagging follower then counted as missing, which swapped the sites. Nodes that send heartbeats but lag no longer count.
-  `siteOrderStaysAfterTheFailoverOfAStarvedNode` failed on 20 of 20 seeds without that, and on none with it. `siteOrderStaysWhileLeadingMakesTheMachinesSlow` failed on 4 of 210, and now on 0 of 300.
-  The cost is that leaders stay in two sites while such a node lags, as after shedding.
-
-The strict test itself predates shedding. It drew rounds in which one leader is 20 times slower than the other, where [keeping its leaders](bug-h10-starved-node.md) makes most transactions late.
-Two tests replace it. `mapStaysWhileLeadingMakesTheMachinesAboutEquallySlow` allows no change while the leaders differ twofold, over the same range, and failed on the old code.
-`leadersLeaveANodeThatIsFarSlowerThanOtherSlowNodes` requires the shedding.
-
-Two attempts to pass the strict form were not kept. Without them, 5 of 20 schedules leave the map unchanged.
-
-- With a factor of 16 instead of 4, 12 of 20 do.
-- If leaders move only while the other nodes lag by at most 4 ms, all 20 do, but `leadersLeaveANodeThatIsFarSlowerThanOtherSlowNodes` fails. Its iterations of up to 300 and 15 ms are within the range
-  that the strict form draws, so the two tests demand opposite results. Under a load of 1,000/s in that case, 27% were on time instead of 69%.
-
-`scripts/benchmark-failover` again isolates for 9 s in the last run of each kind. One run of each, with six nodes on three shared cores at 300/s, passed
-the audit. The leaders were back after 9.3 and 7.3 s, without errors at the return. It was not run at full load.
-
-## T5: a conflict up to 600 ms after its writer (5763475). Restored
-
-`HandoverConflictTest` gives each key one writer, which waits 201 ms after each answer. With round trips of 116 to 156 ms and reordered messages, 10 to 40 writes were
-cancelled while the leaders returned, in each of 12 schedules. With stable leaders none was, in six schedules.
-Without reordering, one of 12 schedules had one conflict at twice the standard round trips, and none of six had any at the standard ones.
-Since participants [ask the coordinator](bug-l25-false-conflicts.md#asking-the-coordinator), none of 40 schedules has a conflict, and the random seeds again allow 200 ms.
-
-A first version reordered messages before the return too. The leaders then often stayed in the second site for over 80 s, against 3 to 6 s without
-reordering, and the test failed for that reason instead. That was not traced.
-
-## T6: 240 s more after a memory snapshot (c25a41e). Restored
-
-The extra time is deleted. Without it, 313 seeds of the exempted kind passed, each with a forced memory snapshot. The seed that first failed is not recorded.
-A catch-up window of 1 to 3 KiB can still need over 60 s: seed 300555 did on an earlier commit, with round trips that the exemption never covered.
-Three later seeds [failed too](bug-t6-catch-up-timeouts.md).
-
-## T7: easier mutations (24e8757). Restored
-
-`MutationTest` again runs `NO_ABANDON_AFTER_NOTICE`, `SHARED_MARKS_EXCLUDE_WRITES` and `READ_WAITS_FOR_MARK`, which failed at seeds 8, 30 and 17.
-`FOLLOWER_WAITS_FOR_SYNC` first survived 1,000 seeds, and got `SyncOverlapTest.commitsNowhereUntilAFollowerHasSynced`. With the new fault `QUORUM_SWITCH`
-it failed at seeds 39 and 5 on two commits, so `MutationTest` runs it too.
-
-## T8: handovers, the generator and the README. Restored
-
-- A handover again takes 2 s, and `ElectionTest.transfersAllBusyShardsInUnderThreeSeconds` passes. The 4 s of 441ff9d came with slower resends and a slower pace under lag, which both stay.
-  At the return of a site in the simulator, 97.2 to 98.5% of transactions were on time in eight seeds, against 96.8 to 97.9% with 4 s. It was not measured at full load.
-- The two changes of the generator got a second reader, and stay. Their old forms were not run. d961d69 delays only the audit's own cancellations, and still settles
-  every token. With 164417c, a failed connection no longer fails the requests that wait for others, and those keep their timeouts. Both lighten the load after
-  a fault, so figures from before and after them are not comparable.
-- The README's failover times now cover all 65 failover runs of 0.2.0. Two of the eleven that it had left out took over 1 s.
-
-A second reader found the two tests that replaced T4's strict form justified, but less strict. That form therefore stays, as an expected failure.

@@ -1,0 +1,61 @@
+# L25: conflicts without an overlapping writer, and false size errors
+
+Found by the model testers of the commit protocol, of the leads and of the clients. There were four causes.
+
+**A write after the client's own commit** (`commit/self_conflict`: up to 12% conflicts at site b).
+- **Cause.** The reply, above all one from a notice, does not wait for `Resolve`, which the next write can overtake.
+- **First fix,** [since replaced](#asking-the-coordinator). `ResolutionWaits` delayed a write whose only conflicts are with votes that may have been reported.
+- **Rejected.** Replying after `Resolve` costs every commit a round trip. A gateway that remembers its notices misses a client that changes nodes.
+- **Failed attempt.** Waiting for any tentatively reported vote let truly overlapping writers of a hot item wait (`LastAgentTest`). `Prepare` now says whether a notice is possible.
+- **Cost.** A loser that arrives in the second half of a hold can be answered up to 100 ms later, and may then commit in sequence.
+- **Left open.** If `Resolve` is over 100 ms late, as after its loss or a failover, the write conflicts. So it does on a hot item for which other writers hold retry slots.
+  A participant cannot tell a late `Resolve` from a coordinator that has crashed before its decision, for which writers must not wait.
+
+**A resend against its own attempt** (`clients/resend_conflicts_with_own_attempt`: 32 of 83,359 tokens under pauses).
+- **Cause.** `Prepare` names only the last abandoned attempt, and none if the failover lost `Begin`.
+- **Fix.** The participant casts no vote while a conflicting mark has the same coordinator shard, an earlier term or attempt, and the same `writerId`.
+  An inherited vote has no `writerId`, and matches any. Releasing the mark would be unsafe, because equal payloads can have different tokens.
+- **Cost.** One resend interval for such a token.
+
+**A burst of reads** (`leads/read_burst_reports_conflict`).
+- **Cause.** An evicted first pass failed like a written one, and its next round evicted another. A refused second pass or a new leader also counted as a write.
+- **Fix.** Eviction is throttling, a refusal is passed on, and a new leader causes another round.
+- **Cost.** Such a burst is mostly refused: on three shared cores, the script had 9,204 results, 48,240 throttled reads and 14,556 with 503.
+
+**The read limit** (`commit/read_limit_counts_pending`).
+- **Cause.** It summed the larger version of each item.
+- **Fix.** A round may collect 8 MB, the states before and after the pending writes, and the limit applies to the validated result.
+- **Cost.** A read of 4 to 8 MB is refused only after its items were collected.
+
+**Tests.** `FalseConflictTest`, `NodeLimitTest.throttlesReadsBeyondTheLimitOfFirstPassesWithoutAConflict` and
+`LargeItemTest.excludesReplacedValuesFromTheReadLimit` fail on the old code.
+
+The model tester of this fix found that with `leader_sites = 2` writers waited for undecided transactions, in 52 of 81 pairs, which the no-wait rule forbids.
+The wait was then disabled while two sites had leaders.
+
+## Asking the coordinator
+
+A timer cannot tell a late `Resolve` from an undecided transaction, but the coordinator can, or the gateway after a notice.
+`OutcomeQueries` [asks them](../../docs/protocol.md#marks-that-outlast-the-reply), and has no exception for hot items or two leader sites.
+The answers that resolve a vote are those of an orphan query and of an early release, so no safety rule changed. It also fixes T5.
+
+**Failed attempt.** The first version asked whenever the holder could have been reported by the write's *arrival*. A query between sites takes as long as the
+holder needs to finish, so both committed in 45 of the 100 pairs of `check-history/overlapping_writer_waits`. The bound now uses the latest time at which the write can have been *sent*.
+
+**Scripts.** `commit/self_conflict` passes. `check-history/overlapping_writer_waits` allows 10% of pairs to commit both, but in one of eight the second transaction reaches
+the item by way of the other site, after the first has ended. It reported 12 of 100 and 45 of 399 pairs; release 0.2.0, which never waits, had 6 of 100 and 54 of 400.
+A copy whose second write is an `UpdateItem`, which has no such detour, had 0 of 100.
+
+**Tests.** In `FalseConflictTest`, these failed with the first fix: the writes after a lost `Commit`, of a hot item, and behind a `Commit` from another site; and
+the rejections before a notice or a vote can have arrived, and while a notice cannot be confirmed.
+
+**Cost.** Two or three small messages for a conflict with an old mark. The loser is answered a round trip later: within the site, or to the holder's gateway if that is
+waiting for replication. While a coordinator is silent but not suspected, or is recovering, it is up to 700 ms. In `HotItemLoad` (one seed, 20 s), the share within 1 s
+stayed at 100%, rose from 99.2 to 99.9% with slow in-site messages, and fell from 98.1 to 97.8% with a dead leader.
+
+**No fix is possible** while the coordinator cannot answer. Take two executions in which a participant has sent its durable yes, and the coordinator then crashes. In one it
+has replied to the client, and its `Commit` is lost. In the other, another vote is missing. The participant has the same messages in both, and it does not know the other
+participants, which may be unreachable too. A conflict is false in the first, and a wait is forbidden in the second. The brief lets such marks block writers until the recovery, so they conflict.
+`FalseConflictTest.appliesWriteAfterTheCoordinatorFailedWithAnUndeliveredCommit` is expected to fail.
+
+A delayed copy of a finished attempt's `Prepare` marks its items again. The decided watermark shows that, so such a mark is queried too (`appliesWriteAfterADelayedCopyOfThePreviousPrepare`).

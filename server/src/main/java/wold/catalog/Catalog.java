@@ -1,0 +1,80 @@
+package wold.catalog;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import wold.item.TableDefinition;
+import wold.metadata.AccessKey;
+import wold.metadata.MapStatus;
+import wold.metadata.Requester;
+
+/** Tables and access keys as one loop sees them. Getters read the node's cache; callbacks run later on the loop. */
+public interface Catalog {
+    /** Returns a view whose changes answer UNAUTHORIZED once the requester's key is revoked, and never apply once they are stale. */
+    Catalog bindRequester(Requester requester);
+
+    /** Returns the number of the last table deletion that the cached map has. */
+    int getDeletionCount();
+
+    /** Returns whether a release before 0.3.0 may have restored {@code table} from one whose writes clients still resend. */
+    boolean mayHaveUnrecordedRestore(TableDefinition table);
+
+    /** Returns a time that the wall clocks of two other sites have passed, by their last readings, or 0 without two readings. */
+    long getOtherSitesWallMillis();
+
+    /** Returns the latest time by this node's clock and those of other sites' reachable nodes, or {@link Long#MAX_VALUE} if it has read none. */
+    long getMaxWallMillis();
+
+    /** Returns the cached map's version. Every later call of a getter sees that version or a newer one. */
+    long getVersion();
+
+    /** Makes every shard refuse the requests that only a map before the cached one authorizes. */
+    void fenceShards(Consumer<MapStatus> callback);
+
+    /** Returns whether the cache needs a {@link #refresh}, because shards might accept a revoked key that it has. */
+    boolean mayHaveUnfencedKey();
+
+    @Nullable
+    TableDefinition getTable(String name);
+
+    /** Returns the table that release 0.1.0 created under {@code name}, if it was deleted after the upgrade. */
+    @Nullable
+    TableDefinition findDeletedInheritedTable(String name);
+
+    /** Returns the tables in name order. */
+    Collection<TableDefinition> getTables();
+
+    @Nullable
+    AccessKey getAccessKey(String id);
+
+    Collection<AccessKey> getAccessKeys();
+
+    /** Brings the cache up to date with a strong read that starts after this call. Concurrent calls share reads. */
+    void refresh(Consumer<MapStatus> callback);
+
+    /** Ensures that no attempt of the requester's call changes anything from now on. Every change does that too. */
+    void recordCall(Consumer<MapStatus> callback);
+
+    /** Creates the table under a new id, ignoring {@code definition.id()}. */
+    default void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
+        createTable(definition, _ -> {}, callback);
+    }
+
+    /** {@code onEvaluated} may run several times. After OK, its last argument is the table that was created. */
+    void createTable(TableDefinition definition, Consumer<TableDefinition> onEvaluated, Consumer<MapStatus> callback);
+
+    /** Replaces the table's definition with the result of {@code change}, which may run several times. */
+    void updateTable(TableDefinition table, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback);
+
+    /** Deletes the table, and no other of its name. Its name stays taken, with {@code deleting} set, until every shard rejects its id. */
+    void deleteTable(TableDefinition table, Consumer<MapStatus> callback);
+
+    /** Renames all staging tables in one atomic step. Changes nothing if one is missing or a new name is taken. */
+    void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback);
+
+    void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback);
+
+    void revokeAccessKey(String id, Consumer<MapStatus> callback);
+}

@@ -1,0 +1,268 @@
+package wold.catalog;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import wold.expression.ExpressionCompiler;
+import wold.expression.WriteAction;
+import wold.item.Items;
+import wold.item.KeyLayout;
+import wold.item.KeySchema;
+import wold.item.TableDefinition;
+import wold.item.Value;
+import wold.item.ValueType;
+import wold.metadata.ControlContext;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
+
+/**
+ * Deletes expired items of the shards that this loop leads. A delete is an ordinary write, conditional on the expiry
+ * time that was scanned, so it loses against a mark or a newer value; the next pass retries whatever failed.
+ */
+public final class ItemExpiry {
+    private static final int MAX_CONCURRENT_PAGES = 8;
+    private static final int PAGE_ROWS = 128;
+    private static final int START_POSITION_COUNT = 1024;
+
+    /** What the read of a page costs, in rows, even if it is empty. */
+    private static final int PAGE_OVERHEAD_ROWS = 8;
+
+    /** Each expired item lets a lightly loaded loop read this many further rows at a multiple of the configured rate. */
+    private static final int FAST_ROWS_PER_EXPIRED_ITEM = 10_000;
+
+    private static final int MAX_FAST_ROWS = 10 * FAST_ROWS_PER_EXPIRED_ITEM;
+    private static final int FAST_RATE_FACTOR = 10;
+    private static final int FAST_PAGE_FACTOR = 4;
+
+    /** Older times are interpreted as values in another unit, and never expire. */
+    private static final long MAX_AGE_SECONDS = DAYS.toSeconds(5 * 365 + 1);
+
+    /** One pass over a table's rows in a shard. {@code ranges} are those that it has not read yet, in that order. */
+    private record Scan(TableDefinition table, String attribute, int shard, ArrayDeque<KeyRange> ranges) {}
+
+    private record ScanId(int tableId, int shard) {}
+
+    private record ExpiryWrite(Operation operation, boolean isDelete) {}
+
+    private final ControlContext context;
+    private final SiteClocks siteClocks;
+    private final Database database;
+    private final ExpressionCompiler compiler;
+    private final IntPredicate isLeader;
+    private final BooleanSupplier isLightlyLoaded;
+    private final BooleanSupplier isClusterTimeSynchronized;
+    private final ArrayDeque<Scan> scans = new ArrayDeque<>();
+
+    /** A pass over a large table takes hours, and must not delay the next pass over another table or shard. */
+    private final Set<ScanId> unfinishedScanIds = new HashSet<>();
+
+    private int activePageCount;
+    private long nextPassNanos;
+    private long nextPageNanos;
+    private long deletedCount;
+    private int fastRowCount;
+    private int nextPageRowCount = PAGE_ROWS;
+
+    public ItemExpiry(
+            ControlContext context,
+            SiteClocks siteClocks,
+            Database database,
+            ExpressionCompiler compiler,
+            IntPredicate isLeader,
+            BooleanSupplier isLightlyLoaded,
+            BooleanSupplier isClusterTimeSynchronized) {
+        this.context = context;
+        this.siteClocks = siteClocks;
+        this.database = database;
+        this.compiler = compiler;
+        this.isLeader = isLeader;
+        this.isLightlyLoaded = isLightlyLoaded;
+        this.isClusterTimeSynchronized = isClusterTimeSynchronized;
+    }
+
+    public long getDeletedCount() {
+        return deletedCount;
+    }
+
+    public void tick() {
+        long nowNanos = context.getNanos();
+        if (nowNanos >= nextPassNanos) {
+            nextPassNanos = nowNanos + context.settings().expiryPassIntervalNanos();
+            context.getMap().tables().values().forEach(this::enqueueScans);
+        }
+        while (!scans.isEmpty() && activePageCount < MAX_CONCURRENT_PAGES && nowNanos >= nextPageNanos) {
+            Scan scan = scans.remove();
+            if (isEnabled(scan) && isLeader.test(scan.shard())) {
+                activePageCount++;
+                database.readRange(
+                        scan.ranges().element(), false, nextPageRowCount, result -> handlePage(scan, result));
+            } else {
+                endScan(scan);
+            }
+        }
+    }
+
+    private void enqueueScans(TableDefinition table) {
+        String attribute = table.timeToLiveAttribute();
+        int shardCount = context.getTopology().getShardCount();
+        for (int shard = 0; attribute != null && shard < shardCount; shard++) {
+            if (isLeader.test(shard) && unfinishedScanIds.add(new ScanId(table.id(), shard))) {
+                // A leader change or a refused page ends a pass. With a fixed start, a large shard's last rows might
+                // never be read.
+                int partCount = shardCount * START_POSITION_COUNT;
+                int startPart =
+                        shard * START_POSITION_COUNT + context.loop().random().nextInt(1, START_POSITION_COUNT);
+                byte[] startKey = KeyLayout.createBound(table.id(), startPart, partCount);
+                List<KeyRange> ranges = List.of(
+                        new KeyRange(startKey, KeyLayout.createBound(table.id(), shard + 1, shardCount)),
+                        new KeyRange(KeyLayout.createBound(table.id(), shard, shardCount), startKey));
+                scans.add(new Scan(table, attribute, shard, new ArrayDeque<>(ranges)));
+            }
+        }
+    }
+
+    private void endScan(Scan scan) {
+        unfinishedScanIds.remove(new ScanId(scan.table().id(), scan.shard()));
+    }
+
+    private boolean isEnabled(Scan scan) {
+        TableDefinition table = context.getMap().tables().get(scan.table().name());
+        return table != null
+                && table.id() == scan.table().id()
+                && !table.deleting()
+                && scan.attribute().equals(table.timeToLiveAttribute());
+    }
+
+    private void handlePage(Scan scan, Result result) {
+        long mapVersion = context.getMap().version();
+        if (!(result instanceof Result.Page page) || !isEnabled(scan)) {
+            activePageCount--;
+            endScan(scan);
+            return;
+        }
+        List<ExpiryWrite> writes = createWrites(scan, page.rows());
+        // Only unexpired rows are throttled, so a backlog of expired items is deleted as fast as the window allows.
+        int chargedRowCount = PAGE_OVERHEAD_ROWS + page.rows().size() - writes.size();
+        fastRowCount = Math.clamp(
+                fastRowCount + (long) writes.size() * FAST_ROWS_PER_EXPIRED_ITEM - chargedRowCount, 0, MAX_FAST_ROWS);
+        int rateFactor = fastRowCount > 0 && isLightlyLoaded.getAsBoolean() ? FAST_RATE_FACTOR : 1;
+        // Each page takes a round trip, so a fast scan needs larger ones. They must not raise the number of concurrent
+        // deletes.
+        nextPageRowCount = PAGE_ROWS
+                * (rateFactor > 1
+                                && FAST_PAGE_FACTOR * writes.size()
+                                        < page.rows().size()
+                        ? FAST_PAGE_FACTOR
+                        : 1);
+        nextPageNanos = Math.max(nextPageNanos, context.getNanos())
+                + SECONDS.toNanos(chargedRowCount) / context.settings().expiryRowsPerSecond() / rateFactor;
+        if (writes.isEmpty()) {
+            finishPage(scan, page);
+        }
+        int[] remainingCount = {writes.size()};
+        for (ExpiryWrite write : writes) {
+            database.bindMapVersion(() -> mapVersion).writeItem(null, write.operation(), writeResult -> {
+                deletedCount += write.isDelete() && writeResult instanceof Result.Written ? 1 : 0;
+                if (--remainingCount[0] == 0) {
+                    finishPage(scan, page);
+                }
+            });
+        }
+    }
+
+    private List<ExpiryWrite> createWrites(Scan scan, List<Row> rows) {
+        long[] wallSecondsBySite = siteClocks.listWallSeconds();
+        KeySchema schema = new KeySchema(scan.table());
+        List<ExpiryWrite> writes = new ArrayList<>();
+        for (Row row : rows) {
+            Value item = Value.wrap(row.value());
+            Value time = item.findMember(scan.attribute());
+            if (time == null || time.getType() != ValueType.N) {
+                continue;
+            }
+            if (isExpired(time.getDecimal(), wallSecondsBySite)) {
+                WriteAction action = createAction(scan, item, schema.extractKeyAttributes(row.value()), time);
+                if (action != null) {
+                    writes.add(new ExpiryWrite(
+                            new Operation(row.key(), compiler.compileWrite(schema, action)), action.isDelete()));
+                }
+            }
+        }
+        return writes;
+    }
+
+    /** Returns the delete of an expired item, the update that stamps it, or null if it must stay unchanged. */
+    private @Nullable WriteAction createAction(Scan scan, Value item, byte[] keyAttributes, Value expiryTime) {
+        if (!IdempotencyRetention.isIdempotencyItem(item, scan.table())) {
+            return WriteAction.createDelete(keyAttributes)
+                    .setCondition("#expiry = :scanned")
+                    .setNames(Items.encode(Map.of("#expiry", scan.attribute())))
+                    .setValues(Items.encode(Map.of(":scanned", expiryTime)));
+        }
+        if (!isClusterTimeSynchronized.getAsBoolean()) {
+            return null;
+        }
+        long clusterMillis = database.getClusterMillis();
+        Value stamp = item.findMember(IdempotencyRetention.STAMP_ATTRIBUTE);
+        OptionalLong ageMillis = IdempotencyRetention.computeStampAgeMillis(stamp, scan.table(), clusterMillis);
+        byte[] names =
+                Items.encode(Map.of("#expiry", scan.attribute(), "#stamp", IdempotencyRetention.STAMP_ATTRIBUTE));
+        if (stamp == null || ageMillis.isEmpty()) {
+            return WriteAction.createUpdate(keyAttributes)
+                    .setUpdate("SET #stamp = :stamp")
+                    .setCondition("#expiry = :scanned")
+                    .setNames(names)
+                    .setValues(Items.encode(Map.of(
+                            ":scanned",
+                            expiryTime,
+                            ":stamp",
+                            IdempotencyRetention.createStamp(scan.table(), clusterMillis))));
+        }
+        if (ageMillis.getAsLong() < IdempotencyRetention.MIN_STAMP_AGE_MILLIS) {
+            return null;
+        }
+        return WriteAction.createDelete(keyAttributes)
+                .setCondition("#expiry = :scanned AND #stamp = :stamp")
+                .setNames(names)
+                .setValues(Items.encode(Map.of(":scanned", expiryTime, ":stamp", stamp)));
+    }
+
+    /** Two sites must agree, so that one wrong wall clock deletes nothing. */
+    private static boolean isExpired(BigDecimal expirySeconds, long[] wallSecondsBySite) {
+        return Arrays.stream(wallSecondsBySite)
+                        .filter(nowSeconds -> expirySeconds.compareTo(BigDecimal.valueOf(nowSeconds)) < 0
+                                && expirySeconds.compareTo(BigDecimal.valueOf(nowSeconds - MAX_AGE_SECONDS)) >= 0)
+                        .count()
+                >= 2;
+    }
+
+    private void finishPage(Scan scan, Result.Page page) {
+        activePageCount--;
+        KeyRange range = scan.ranges().remove();
+        if (!page.exhausted()) {
+            scan.ranges()
+                    .addFirst(new KeyRange(
+                            KeyRange.getSuccessor(page.rows().getLast().key()), range.end()));
+        }
+        if (scan.ranges().isEmpty()) {
+            endScan(scan);
+        } else {
+            scans.add(scan);
+        }
+    }
+}

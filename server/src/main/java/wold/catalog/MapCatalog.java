@@ -1,0 +1,300 @@
+package wold.catalog;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import wold.item.RestorePoint;
+import wold.item.TableDefinition;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.CoalescingQueue;
+import wold.metadata.ControlContext;
+import wold.metadata.MapCache;
+import wold.metadata.MapChange;
+import wold.metadata.MapChange.Outcome;
+import wold.metadata.MapStatus;
+import wold.metadata.MetadataClient;
+import wold.metadata.Requester;
+import wold.transaction.client.Database;
+
+/** The catalog as changes of the cluster map. */
+public final class MapCatalog implements Catalog {
+    /** No table or key is added beyond this map size, so that nodes can still be added. */
+    private static final int MAX_MAP_BYTES = 256 << 10;
+
+    /** Exceeds the lag of a running node's arrival stamps: their interval, and the delay of cluster time between sites. */
+    private static final long ACTIVATION_DELAY_MILLIS = 400;
+
+    private final MapCache cache;
+    private final MetadataClient metadata;
+    private final TableDropper dropper;
+    private final SiteClocks siteClocks;
+    private final ControlContext context;
+    private final Database database;
+    private final CoalescingQueue fenceQueue;
+    private final @Nullable Requester requester;
+
+    public MapCatalog(
+            ControlContext context,
+            Database database,
+            MetadataClient metadata,
+            TableDropper dropper,
+            SiteClocks siteClocks,
+            @Nullable Requester requester) {
+        this(context, database, metadata, dropper, siteClocks, createFenceQueue(context, database), requester);
+    }
+
+    private MapCatalog(
+            ControlContext context,
+            Database database,
+            MetadataClient metadata,
+            TableDropper dropper,
+            SiteClocks siteClocks,
+            CoalescingQueue fenceQueue,
+            @Nullable Requester requester) {
+        this.fenceQueue = fenceQueue;
+        this.context = context;
+        this.database = database;
+        this.metadata = metadata;
+        this.dropper = dropper;
+        this.siteClocks = siteClocks;
+        this.requester = requester;
+        cache = context.cache();
+    }
+
+    @Override
+    public Catalog bindRequester(Requester boundRequester) {
+        return new MapCatalog(context, database, metadata, dropper, siteClocks, fenceQueue, boundRequester);
+    }
+
+    @Override
+    public long getOtherSitesWallMillis() {
+        return siteClocks.getOtherSitesWallMillis();
+    }
+
+    @Override
+    public long getMaxWallMillis() {
+        return siteClocks.getMaxWallMillis();
+    }
+
+    @Override
+    public int getDeletionCount() {
+        return cache.getMap().tableDeletions().count();
+    }
+
+    @Override
+    public boolean mayHaveUnrecordedRestore(TableDefinition table) {
+        // An earlier release recorded no activation, and the upgrade counts as a deletion without a tombstone.
+        return table.history().activationMillis() == 0
+                && cache.getMap().tableDeletions().mayLackRecentDeletion(database.getClusterMillis());
+    }
+
+    @Override
+    public long getVersion() {
+        return cache.getMap().version();
+    }
+
+    @Override
+    public boolean mayHaveUnfencedKey() {
+        return cache.mayHaveUnfencedKey();
+    }
+
+    @Override
+    public void fenceShards(Consumer<MapStatus> callback) {
+        fenceQueue.requestRun(callback);
+    }
+
+    private static CoalescingQueue createFenceQueue(ControlContext context, Database database) {
+        return new CoalescingQueue(callback -> {
+            long version = context.getMap().version();
+            new ShardBroadcast(context, (shard, onResult) -> database.fenceMap(version, shard, onResult), callback)
+                    .startRequests();
+        });
+    }
+
+    @Override
+    public @Nullable TableDefinition getTable(String name) {
+        return cache.getMap().tables().get(name);
+    }
+
+    @Override
+    public @Nullable TableDefinition findDeletedInheritedTable(String name) {
+        return cache.getMap().inheritedTables().findDeleted(name);
+    }
+
+    @Override
+    public Collection<TableDefinition> getTables() {
+        return cache.getMap().tables().values();
+    }
+
+    @Override
+    public @Nullable AccessKey getAccessKey(String id) {
+        return cache.isConfirmed() ? cache.getMap().accessKeys().get(id) : null;
+    }
+
+    @Override
+    public Collection<AccessKey> getAccessKeys() {
+        return cache.getMap().accessKeys().values();
+    }
+
+    @Override
+    public void refresh(Consumer<MapStatus> callback) {
+        metadata.refreshMap(callback);
+    }
+
+    @Override
+    public void recordCall(Consumer<MapStatus> callback) {
+        metadata.updateMap(requester, Outcome::accept, callback);
+    }
+
+    @Override
+    public void createTable(
+            TableDefinition definition, Consumer<TableDefinition> onEvaluated, Consumer<MapStatus> callback) {
+        activateTables(
+                map -> {
+                    if (map.tables().containsKey(definition.name())) {
+                        // Many clients create their tables at each start, and a delayed creation destroys nothing.
+                        return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
+                    }
+                    TableDefinition table = stampActivation(
+                            definition.withState(map.nextTableId(), false),
+                            map.tableDeletions()
+                                    .createPointForNewTable(
+                                            definition.name(), map.tables().values()));
+                    onEvaluated.accept(table);
+                    return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(table));
+                },
+                callback);
+    }
+
+    @Override
+    public void updateTable(
+            TableDefinition target, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
+        metadata.updateMap(
+                requester,
+                map -> {
+                    TableDefinition table = map.tables().get(target.name());
+                    if (table == null || table.id() != target.id() || table.deleting()) {
+                        return new Outcome(map, MapStatus.NOT_FOUND);
+                    }
+                    TableDefinition changed = change.apply(table);
+
+                    // Only a new attribute name grows the map, and a full map must still allow clearing the protection.
+                    return table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null
+                            ? Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(changed))
+                            : Outcome.accept(map.withTable(changed));
+                },
+                callback);
+    }
+
+    @Override
+    public void deleteTable(TableDefinition target, Consumer<MapStatus> callback) {
+        metadata.updateMap(requester, map -> markDeleting(map, target), status -> {
+            TableDefinition table = getTable(target.name());
+            // Another node may have finished the deletion, and even created a new table of that name.
+            if (status == MapStatus.OK && table != null && table.deleting()) {
+                dropper.dropTable(table, callback);
+            } else {
+                callback.accept(status);
+            }
+        });
+    }
+
+    @Override
+    public void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback) {
+        activateTables(map -> renameTables(map, publications), callback);
+    }
+
+    /** A request whose stamp precedes a table's activation cannot change it, so the answer waits until stamps have advanced. */
+    private void activateTables(MapChange change, Consumer<MapStatus> callback) {
+        long[] activationMillis = {0};
+        metadata.updateMap(
+                requester,
+                map -> {
+                    activationMillis[0] = database.getClusterMillis();
+                    return change.applyTo(map);
+                },
+                status -> {
+                    long delayMillis = activationMillis[0] + ACTIVATION_DELAY_MILLIS - database.getClusterMillis();
+                    if (requester != null && status == MapStatus.OK && delayMillis > 0) {
+                        context.timers().scheduleTask(delayMillis, () -> callback.accept(status));
+                    } else {
+                        callback.accept(status);
+                    }
+                });
+    }
+
+    private TableDefinition stampActivation(TableDefinition table, RestorePoint restorePoint) {
+        return table.withHistory(table.history()
+                .withActivation(
+                        database.getClusterMillis(), requester == null ? 0 : requester.signedSeconds(), restorePoint));
+    }
+
+    private Outcome renameTables(ClusterMap map, List<TablePublication> publications) {
+        ClusterMap changed = map;
+        for (TablePublication publication : publications) {
+            TableDefinition table = map.tables().get(publication.stagingName());
+            if (table == null || table.deleting() || !publication.matchesTable(table)) {
+                return new Outcome(map, MapStatus.NOT_FOUND);
+            }
+            if (changed.tables().containsKey(publication.name())) {
+                return new Outcome(map, MapStatus.ALREADY_EXISTS);
+            }
+            if (!publication.skipsResendCheck()
+                    && map.tableDeletions()
+                            .mayLackOriginalId(
+                                    publication.name(), publication.sourceTableId(), database.getClusterMillis())) {
+                return new Outcome(map, MapStatus.UNRECORDED_DELETION);
+            }
+            RestorePoint restorePoint = map.tableDeletions()
+                    .createPointForRestoredTable(
+                            publication.name(),
+                            publication.sourceTableId(),
+                            publication.epoch(),
+                            changed.tables().values());
+            changed = changed.withoutTable(table.name())
+                    .withTable(stampActivation(publication.applyTo(table), restorePoint));
+        }
+        return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
+    }
+
+    @Override
+    public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
+        metadata.updateMap(
+                requester,
+                // A node compares the first key's secret with its configuration at each start.
+                map -> map.accessKeys().containsKey(accessKey.id())
+                                || cache.getBootstrapMap().accessKeys().containsKey(accessKey.id())
+                        ? new Outcome(map, MapStatus.ALREADY_EXISTS)
+                        : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withAccessKey(accessKey)),
+                callback);
+    }
+
+    @Override
+    public void revokeAccessKey(String id, Consumer<MapStatus> callback) {
+        metadata.updateMap(
+                requester,
+                map -> {
+                    if (!map.accessKeys().containsKey(id)) {
+                        return new Outcome(map, MapStatus.NOT_FOUND);
+                    }
+                    ClusterMap changed = map.withoutAccessKey(id);
+                    return changed.accessKeys().values().stream().anyMatch(AccessKey::adminRights)
+                            ? Outcome.accept(changed)
+                            : new Outcome(map, MapStatus.PROTECTED);
+                },
+                callback);
+    }
+
+    private static Outcome markDeleting(ClusterMap map, TableDefinition target) {
+        TableDefinition table = map.tables().get(target.name());
+        if (table == null || table.id() != target.id()) {
+            return new Outcome(map, MapStatus.NOT_FOUND);
+        }
+        return table.deletionProtected()
+                ? new Outcome(map, MapStatus.PROTECTED)
+                : Outcome.accept(map.withTable(table.withState(table.id(), true)));
+    }
+}

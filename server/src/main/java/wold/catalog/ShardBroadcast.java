@@ -1,0 +1,67 @@
+package wold.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import wold.metadata.ControlContext;
+import wold.metadata.MapStatus;
+import wold.transaction.protocol.Result;
+
+/** Commits an idempotent request on every data shard. Answers UNAVAILABLE if no shard answers for the update timeout. */
+final class ShardBroadcast {
+    private static final int MAX_CONCURRENT_SHARDS = 256;
+    private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+    private final ControlContext context;
+    private final BiConsumer<Integer, Consumer<Result>> request;
+    private final Consumer<MapStatus> callback;
+    private final int shardCount;
+    private long lastProgressNanos;
+    private int nextShard;
+    private int committedCount;
+    private boolean failed;
+
+    ShardBroadcast(
+            ControlContext context, BiConsumer<Integer, Consumer<Result>> request, Consumer<MapStatus> callback) {
+        this.context = context;
+        this.request = request;
+        this.callback = callback;
+        shardCount = context.getTopology().getShardCount();
+        lastProgressNanos = context.getNanos();
+    }
+
+    void startRequests() {
+        for (int count = 0; count < MAX_CONCURRENT_SHARDS; count++) {
+            sendToNextShard();
+        }
+    }
+
+    private void sendToNextShard() {
+        if (nextShard < shardCount) {
+            sendRequest(nextShard++);
+        }
+    }
+
+    private void sendRequest(int shard) {
+        request.accept(shard, result -> handleResult(shard, result));
+    }
+
+    private void handleResult(int shard, Result result) {
+        if (failed) {
+            return;
+        }
+        if (result instanceof Result.Committed) {
+            lastProgressNanos = context.getNanos();
+            sendToNextShard();
+            if (++committedCount == shardCount) {
+                callback.accept(MapStatus.OK);
+            }
+        } else if (context.getNanos() - lastProgressNanos < context.settings().updateTimeoutNanos()) {
+            context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> sendRequest(shard));
+        } else {
+            failed = true;
+            callback.accept(MapStatus.UNAVAILABLE);
+        }
+    }
+}

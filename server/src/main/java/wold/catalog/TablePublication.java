@@ -1,0 +1,33 @@
+package wold.catalog;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import wold.item.ConflictMode;
+import wold.item.TableDefinition;
+
+/**
+ * The final name and settings of a staging table.
+ *
+ * @param stagingTableId the {@link TableDefinition#computeUuid} that the staging table must have, or null for any
+ * @param sourceTableId that of the table that was backed up, or null if it is unknown
+ * @param epoch of the backup's snapshot, or 0 if that is not known to be in the cluster's history
+ * @param skipsResendCheck whether no client can resend a write that the items have to a table of this name
+ */
+public record TablePublication(
+        String stagingName,
+        @Nullable UUID stagingTableId,
+        String name,
+        boolean deletionProtected,
+        @Nullable String timeToLiveAttribute,
+        ConflictMode conflictMode,
+        @Nullable UUID sourceTableId,
+        int epoch,
+        boolean skipsResendCheck) {
+    boolean matchesTable(TableDefinition staging) {
+        return stagingTableId == null || stagingTableId.equals(staging.computeUuid());
+    }
+
+    public TableDefinition applyTo(TableDefinition staging) {
+        return staging.withPublishedName(name).withSettings(deletionProtected, timeToLiveAttribute, conflictMode);
+    }
+}

@@ -1,0 +1,127 @@
+package wold.gateway.api.item;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import wold.gateway.api.ApiError;
+import wold.gateway.http.Response;
+import wold.gateway.json.Json;
+import wold.load.Refusal;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
+
+/** Describes why a write applied nothing. Clients compare DynamoDB's texts, so they come first and unchanged. */
+final class Cancellations {
+    static final String REVOKED = "Transaction cancelled by a CancelTransaction request for its token";
+
+    private static final String CONDITION_FAILED = "The conditional request failed";
+    private static final String CONFLICT = "Transaction is ongoing for the item";
+
+    private Cancellations() {}
+
+    /** {@code items} has one element for each reason, or none. */
+    static Response describeTransaction(Result.Cancelled cancelled, List<ItemReference.Name> items) {
+        var message = new StringJoiner(
+                ", ", "Transaction cancelled, please refer cancellation reasons for specific reasons [", "]");
+        cancelled.reasons().forEach(reason -> message.add(getCodeName(reason)));
+        return ApiError.TRANSACTION_CANCELED.toResponse(
+                message.toString(),
+                cancelled.retryAfterMillis(),
+                json -> writeReasons(json, cancelled.reasons(), items));
+    }
+
+    static Response describeRevoked(int actionCount) {
+        return ApiError.TRANSACTION_CANCELED.toResponse(
+                REVOKED,
+                Response.NO_RETRY_HINT,
+                json -> writeReasons(json, Collections.nCopies(actionCount, Reason.NONE), List.of()));
+    }
+
+    /** Returns the cancellation of a transaction whose action {@code index} has a key that does not fit its table. */
+    static Result.Cancelled createForInvalidKey(int actionCount, int index, String message) {
+        List<Reason> reasons = new ArrayList<>(Collections.nCopies(actionCount, Reason.NONE));
+        reasons.set(index, Reason.createInvalid(message).withKeyLocator(UnboundAction.INVALID_KEY));
+        return new Result.Cancelled(reasons, Response.NO_RETRY_HINT);
+    }
+
+    static Response describeInvalidKey(int actionCount, int index, String tableName, String message) {
+        return describeTransaction(
+                createForInvalidKey(actionCount, index, message),
+                Collections.nCopies(actionCount, new ItemReference.Name(tableName, null)));
+    }
+
+    /** Describes the cancellation of a write outside a transaction. */
+    static Response describeWrite(Result.Cancelled cancelled) {
+        Reason reason = cancelled.reasons().getFirst();
+        ApiError error = switch (reason.code()) {
+            case CONDITION_FAILED -> ApiError.CONDITIONAL_CHECK_FAILED;
+            case CONFLICT, NONE -> ApiError.TRANSACTION_CONFLICT;
+            case INVALID -> ApiError.VALIDATION;
+            case THROTTLED -> ApiError.THROTTLING;
+            case TABLE_DELETED -> ApiError.RESOURCE_NOT_FOUND;
+        };
+        return error.toResponse(
+                getMessage(reason),
+                cancelled.retryAfterMillis(),
+                json -> Json.writeItemMember(json, "Item", getOldItem(reason)));
+    }
+
+    static void writeReasons(JsonGenerator json, List<Reason> reasons, List<ItemReference.Name> items) {
+        json.writeArrayPropertyStart("CancellationReasons");
+        for (int index = 0; index < reasons.size(); index++) {
+            Reason reason = reasons.get(index);
+            json.writeStartObject().writeStringProperty("Code", getCodeName(reason));
+            if (reason.code() != Reason.Code.NONE) {
+                writeDetails(json, reason, items.isEmpty() ? null : items.get(index));
+            }
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private static void writeDetails(JsonGenerator json, Reason reason, ItemReference.@Nullable Name item) {
+        String message = getMessage(reason);
+        if (item != null) {
+            String tableName = item.tableName();
+            byte[] key = item.keyAttributes();
+            json.writeStringProperty("TableName", tableName);
+            Json.writeItemMember(json, "Key", key);
+            // Applications compare the message of a failed condition for equality.
+            if (reason.code() != Reason.Code.CONDITION_FAILED) {
+                message += " (table " + tableName + (key == null ? "" : ", key " + Json.formatItem(key)) + ")";
+            }
+        }
+        json.writeStringProperty("Message", message);
+        Json.writeItemMember(json, "Item", getOldItem(reason));
+    }
+
+    private static byte @Nullable [] getOldItem(Reason reason) {
+        return reason.code() == Reason.Code.CONDITION_FAILED ? reason.detail() : null;
+    }
+
+    private static String getCodeName(Reason reason) {
+        return switch (reason.code()) {
+            case NONE -> "None";
+            case THROTTLED -> "ThrottlingError";
+            case CONDITION_FAILED -> "ConditionalCheckFailed";
+            case CONFLICT -> "TransactionConflict";
+            case INVALID, TABLE_DELETED -> "ValidationError";
+        };
+    }
+
+    private static String getMessage(Reason reason) {
+        byte[] detail = reason.detail();
+        return switch (reason.code()) {
+            case CONDITION_FAILED -> CONDITION_FAILED;
+            case CONFLICT, NONE -> CONFLICT;
+            case THROTTLED -> Refusal.OUTCOME_STORAGE.getMessage();
+            case INVALID -> detail == null ? "The update is invalid" : new String(detail, UTF_8);
+            case TABLE_DELETED -> "The table was deleted";
+        };
+    }
+}

@@ -1,0 +1,64 @@
+package wold.gateway.api.item;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wold.expression.ProgramPattern;
+import wold.expression.WriteAction;
+import wold.gateway.api.ApiContext;
+import wold.gateway.api.ApiException;
+import wold.gateway.api.parameter.Parameters;
+import wold.item.ItemWriter;
+import wold.item.KeySchema;
+import wold.item.ScalarList;
+import wold.transaction.protocol.Operation;
+
+/** A validated write to one item. */
+record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
+    static ItemWrite compile(ApiContext context, WriteKind kind, Parameters parameters, int actionCount) {
+        WriteAction action = createAction(kind, parameters, actionCount);
+        KeySchema schema;
+        try {
+            schema = context.tables().resolveTable(parameters.tableName);
+        } catch (ApiException missingTable) {
+            // DynamoDB validates the expressions first.
+            context.compiler().compileWrite(null, action);
+            throw missingTable;
+        }
+        byte[] program = context.compiler().compileWrite(schema, action);
+        return new ItemWrite(schema, action, new Operation(action.encodeKey(schema), program));
+    }
+
+    static WriteAction createAction(WriteKind kind, Parameters parameters, int actionCount) {
+        byte[] attributes = kind == WriteKind.PUT
+                ? Parameters.require(parameters.item, "Item")
+                : Parameters.require(parameters.key, "Key");
+        WriteAction action = switch (kind) {
+            case PUT -> WriteAction.createPut(attributes);
+            case UPDATE -> WriteAction.createUpdate(attributes);
+            case DELETE -> WriteAction.createDelete(attributes);
+            case CONDITION_CHECK -> WriteAction.createConditionCheck(attributes);
+        };
+        return action.setCondition(parameters.condition)
+                .setUpdate(parameters.update)
+                .setNames(parameters.names)
+                .setValues(parameters.values)
+                .setDialect(parameters.dialect)
+                .setActionCount(actionCount)
+                .setReturnValues(parameters.returnValues)
+                .setReturnOldOnConditionFailure(parameters.returnOldOnFailure);
+    }
+
+    /** For a write whose values are {@code markers}. {@code resultFactory} takes the operation for the actual values. */
+    <T> RequestPatterns.@Nullable Statement<T> createStatement(
+            ApiContext context, ScalarList markers, Function<Operation, T> resultFactory) {
+        if (context.compiler().checksValueContent(action)) {
+            return null;
+        }
+        var program = new ProgramPattern(operation.program(), markers);
+        ItemWriter scratch = context.patterns().programWriter();
+        return new RequestPatterns.Statement<>(
+                schema,
+                action.getAttributes(),
+                (key, variables) -> resultFactory.apply(new Operation(key, program.createProgram(variables, scratch))));
+    }
+}

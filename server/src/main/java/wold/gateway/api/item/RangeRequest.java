@@ -1,0 +1,227 @@
+package wold.gateway.api.item;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import wold.expression.ReadPlan;
+import wold.gateway.api.Call;
+import wold.gateway.api.Tables;
+import wold.gateway.api.parameter.ConsumedCapacity;
+import wold.gateway.api.parameter.Parameter;
+import wold.gateway.api.parameter.Parameters;
+import wold.gateway.json.Json;
+import wold.item.Items;
+import wold.item.KeyLayout;
+import wold.item.KeySchema;
+import wold.item.KeySchemaException;
+import wold.item.ValidationException;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.client.RangeShards;
+import wold.transaction.protocol.Result;
+
+/** Query and Scan: one page of a key range, filtered and projected here. */
+public final class RangeRequest {
+    private static final Set<Parameter> QUERY_PARAMETERS = listParameters(
+            Parameter.KEY_CONDITION, Parameter.SCAN_FORWARD, Parameter.KEY_CONDITIONS, Parameter.QUERY_FILTER);
+    private static final Set<Parameter> SCAN_PARAMETERS =
+            listParameters(Parameter.SEGMENT, Parameter.TOTAL_SEGMENTS, Parameter.SCAN_FILTER);
+
+    /** A page reads each of its shards twice within the request's timeout. */
+    private static final int MAX_PAGE_SHARD_COUNT = 4096;
+
+    private final Call call;
+    private final Parameters parameters;
+    private final KeySchema schema;
+    private final ReadPlan plan;
+
+    /** The key attributes at which the page ends because of {@link #MAX_PAGE_SHARD_COUNT}. They need not be an item's. */
+    private byte @Nullable [] pageEndAttributes;
+
+    private RangeRequest(Call call, Parameters parameters) {
+        this.call = call;
+        this.parameters = parameters;
+        checkSelect(parameters);
+        schema = parameters.resolveReadTable(call.getContext());
+        plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
+    }
+
+    private static void checkSelect(Parameters parameters) {
+        Parameters.Select select = parameters.select;
+        if (select == Parameters.Select.ALL_PROJECTED_ATTRIBUTES) {
+            throw new ValidationException("ALL_PROJECTED_ATTRIBUTES can be used only when Querying using an IndexName");
+        }
+        if (select == Parameters.Select.SPECIFIC_ATTRIBUTES && parameters.projection == null) {
+            throw new ValidationException(
+                    "Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES");
+        }
+        if (select != null && select != Parameters.Select.SPECIFIC_ATTRIBUTES && parameters.projection != null) {
+            Parameter projection =
+                    parameters.attributesToGet == null ? Parameter.PROJECTION : Parameter.ATTRIBUTES_TO_GET;
+            throw new ValidationException("Cannot specify the " + projection.getMemberName() + " when choosing to get "
+                    + (select == Parameters.Select.COUNT ? "only the Count" : select));
+        }
+    }
+
+    public static Runnable prepareQuery(Call call) {
+        Parameters parameters = Parameters.readObject(call.getJson(), QUERY_PARAMETERS);
+        if (parameters.keyCondition == null) {
+            Tables.parseName(parameters.tableName);
+            throw new ValidationException(
+                    "Either the KeyConditions or KeyConditionExpression parameter must be specified in the request.");
+        }
+        var request = new RangeRequest(call, parameters);
+        return request.prepareRead(request.plan.getKeyRange());
+    }
+
+    public static Runnable prepareScan(Call call) {
+        Parameters parameters = Parameters.readObject(call.getJson(), SCAN_PARAMETERS);
+        if ((parameters.segment < 0) != (parameters.totalSegments < 0)) {
+            throw new ValidationException(
+                    parameters.segment < 0
+                            ? "The Segment parameter is required but was not present in the request when parameter TotalSegments is present"
+                            : "The TotalSegments parameter is required but was not present in the request when Segment parameter is present");
+        }
+        int segment = Math.max(parameters.segment, 0);
+        int segmentCount = Math.max(parameters.totalSegments, 1);
+        if (segment >= segmentCount) {
+            throw new ValidationException(
+                    "The Segment parameter is zero-based and must be less than parameter TotalSegments: Segment: "
+                            + segment + " is not less than TotalSegments: " + segmentCount);
+        }
+        var request = new RangeRequest(call, parameters);
+        int tableId = request.schema.getTable().id();
+        return request.prepareRead(new KeyRange(
+                KeyLayout.createBound(tableId, segment, segmentCount),
+                KeyLayout.createBound(tableId, segment + 1, segmentCount)));
+    }
+
+    private static Set<Parameter> listParameters(Parameter... specificParameters) {
+        Set<Parameter> allowed = EnumSet.of(
+                Parameter.TABLE_NAME,
+                Parameter.FILTER,
+                Parameter.PROJECTION,
+                Parameter.NAMES,
+                Parameter.VALUES,
+                Parameter.SELECT,
+                Parameter.LIMIT,
+                Parameter.START_KEY,
+                Parameter.CONSISTENT_READ,
+                Parameter.RETURN_CAPACITY,
+                Parameter.ATTRIBUTES_TO_GET,
+                Parameter.CONDITIONAL_OPERATOR);
+        Collections.addAll(allowed, specificParameters);
+        return allowed;
+    }
+
+    private Runnable prepareRead(KeyRange wholeRange) {
+        KeyRange range = parameters.startKey == null ? wholeRange : narrowRange(wholeRange, parameters.startKey);
+        if (Arrays.compareUnsigned(range.start(), range.end()) >= 0) {
+            return () -> handleResult(range, new Result.Page(List.of(), true));
+        }
+        KeyRange pageRange = limitShardCount(range);
+        return () -> call.getDatabase()
+                .readRange(pageRange, !parameters.scanForward, parameters.limit, result -> handleResult(range, result));
+    }
+
+    private KeyRange limitShardCount(KeyRange range) {
+        var shards = new RangeShards(range, call.getDatabase().getShardCount());
+        int lastShard = shards.getFirstShard() + MAX_PAGE_SHARD_COUNT - 1;
+        if (!shards.continuesAfter(lastShard)) {
+            return range;
+        }
+        // At least one in 32 keys hashes to the second half of these shards.
+        for (int number = 0; ; number++) {
+            byte[] attributes = schema.createNumericKey(number);
+            byte[] key = schema.encodeKey(attributes);
+            int shard = KeyLayout.getShard(key, shards.shardCount());
+            if (shard <= lastShard && shard > lastShard - MAX_PAGE_SHARD_COUNT / 2) {
+                pageEndAttributes = attributes;
+                return new KeyRange(range.start(), KeyRange.getSuccessor(key));
+            }
+        }
+    }
+
+    private KeyRange narrowRange(KeyRange range, byte[] startAttributes) {
+        byte[] startKey;
+        try {
+            startKey = schema.encodeKey(startAttributes);
+        } catch (KeySchemaException e) {
+            throw new ValidationException("The provided starting key is invalid: " + e.getMessage());
+        }
+        if (!range.contains(startKey)) {
+            throw new ValidationException(
+                    "The provided starting key is outside query boundaries based on provided conditions or the scan's segment");
+        }
+        if (isLastPossibleKey(range, startKey)) {
+            throw new ValidationException(
+                    "The provided starting key does not match the range key predicate: it is the last key that the key condition allows");
+        }
+        return parameters.scanForward
+                ? new KeyRange(KeyRange.getSuccessor(startKey), range.end())
+                : new KeyRange(range.start(), startKey);
+    }
+
+    /** Returns whether {@code range} has no key after {@code key} in the direction of the read. */
+    private boolean isLastPossibleKey(KeyRange range, byte[] key) {
+        return parameters.scanForward
+                ? Arrays.equals(KeyRange.getSuccessor(key), range.end())
+                : Arrays.equals(key, range.start());
+    }
+
+    private void handleResult(KeyRange range, Result result) {
+        if (result instanceof Result.Page page) {
+            call.respondWithObject(json -> writePage(json, range, page));
+        } else {
+            call.handleFailure(result);
+        }
+    }
+
+    /** A page that lies wholly at the end of a growing partition leaves that partition. Otherwise the scan might never end. */
+    private byte[] createLastEvaluatedKey(Row lastRow, boolean endsPartition) {
+        if (endsPartition && parameters.startKey != null) {
+            byte[] partitionEnd = schema.createLastKeyOfPartition(lastRow.value());
+            if (Arrays.equals(partitionEnd, schema.createLastKeyOfPartition(parameters.startKey))) {
+                return partitionEnd;
+            }
+        }
+        return schema.extractKeyAttributes(lastRow.value());
+    }
+
+    private void writePage(JsonGenerator json, KeyRange range, Result.Page page) {
+        List<Row> rows = page.rows();
+        ReadPlan.FilteredPage filtered =
+                plan.filterPage(rows.stream().map(Row::value).toList());
+        List<byte[]> matches = filtered.matches();
+        int scannedCount = filtered.scannedCount();
+        if (parameters.select != Parameters.Select.COUNT) {
+            json.writeArrayPropertyStart("Items");
+            matches.stream().map(plan.createProjector()).forEach(item -> Json.writeItem(json, item));
+            json.writeEndArray();
+        }
+        json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", scannedCount);
+        boolean mayContinue = !page.exhausted() || scannedCount < rows.size() || scannedCount == parameters.limit;
+        if (mayContinue && !isLastPossibleKey(range, rows.get(scannedCount - 1).key())) {
+            Json.writeItemMember(
+                    json,
+                    "LastEvaluatedKey",
+                    createLastEvaluatedKey(
+                            rows.get(scannedCount - 1), page.endsPartition() && scannedCount == rows.size()));
+        } else if (pageEndAttributes != null) {
+            Json.writeItemMember(json, "LastEvaluatedKey", pageEndAttributes);
+        }
+        if (parameters.capacityDetail.isRequested()) {
+            int scannedBytes = rows.stream()
+                    .limit(scannedCount)
+                    .mapToInt(row -> Items.getSize(row.value()))
+                    .sum();
+            new ConsumedCapacity(parameters.capacityDetail)
+                    .addRead(schema, scannedBytes, parameters.consistentRead)
+                    .writeObject(json);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package wold.gateway.api.item;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.api.ApiContext;
+import wold.gateway.api.parameter.Parameter;
+import wold.gateway.api.parameter.Parameters;
+import wold.gateway.json.JsonReader;
+import wold.item.KeySchema;
+import wold.item.ScalarList;
+import wold.transaction.protocol.Operation;
+
+/** One element of the list of TransactWriteItems, as it was read. */
+sealed interface TransactAction {
+    /** An action that matched one of the {@link RequestPatterns}. Its program still lacks the count of actions. */
+    record Compiled(KeySchema schema, Operation operation) implements TransactAction {}
+
+    /** Reads actions for {@link RequestPatterns}. */
+    record Syntax() implements RequestPatterns.Syntax<TransactAction> {
+        @Override
+        public TransactAction parseObject(ApiContext context) {
+            return Parsed.readAction(context.json());
+        }
+
+        @Override
+        public RequestPatterns.@Nullable Statement<TransactAction> compileStatement(
+                ApiContext context, JsonReader json, ScalarList markers) {
+            Parsed action = Parsed.readAction(json);
+            ItemWrite write = ItemWrite.compile(context, action.kind(), action.parameters(), 1);
+            KeySchema schema = write.schema();
+            return write.createStatement(context, markers, operation -> new Compiled(schema, operation));
+        }
+    }
+
+    /** An action whose table, key and expressions are not validated yet. */
+    record Parsed(WriteKind kind, Parameters parameters) implements TransactAction {
+        private static final Set<Parameter> PUT = WriteKind.PUT.listActionParameters();
+        private static final Set<Parameter> UPDATE = WriteKind.UPDATE.listActionParameters();
+        private static final Set<Parameter> DELETE_OR_CHECK = WriteKind.DELETE.listActionParameters();
+
+        static Parsed readAction(JsonReader json) {
+            return Parameters.readUnion(
+                    json, "TransactItems can only contain one of Check, Put, Update or Delete", name -> {
+                        Parsed action = switch (name) {
+                            case "Put" -> new Parsed(WriteKind.PUT, Parameters.readObject(json, PUT));
+                            case "Update" -> new Parsed(WriteKind.UPDATE, Parameters.readObject(json, UPDATE));
+                            case "Delete" -> new Parsed(WriteKind.DELETE, Parameters.readObject(json, DELETE_OR_CHECK));
+                            case "ConditionCheck" ->
+                                new Parsed(WriteKind.CONDITION_CHECK, Parameters.readObject(json, DELETE_OR_CHECK));
+                            default -> throw json.createUnsupportedError();
+                        };
+                        if (action.kind() == WriteKind.UPDATE) {
+                            Parameters.require(action.parameters().update, "UpdateExpression");
+                        }
+                        return action;
+                    });
+        }
+    }
+}

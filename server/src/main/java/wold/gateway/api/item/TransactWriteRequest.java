@@ -1,0 +1,316 @@
+package wold.gateway.api.item;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import wold.catalog.Catalog;
+import wold.codec.ByteWriter;
+import wold.expression.Dialect;
+import wold.expression.ExpressionCompiler;
+import wold.expression.WriteAction;
+import wold.expression.WritePrograms;
+import wold.gateway.api.ApiContext;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.ApiException;
+import wold.gateway.api.Call;
+import wold.gateway.api.Tables;
+import wold.gateway.api.parameter.ConsumedCapacity;
+import wold.gateway.api.parameter.Parameters;
+import wold.gateway.http.Response;
+import wold.gateway.json.JsonReader;
+import wold.item.Digest;
+import wold.item.Items;
+import wold.item.KeySchema;
+import wold.item.KeySchemaException;
+import wold.item.RestorePoint;
+import wold.item.TableDefinition;
+import wold.item.ValidationException;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
+
+/** TransactWriteItems. While it waits for the result, it keeps only its actions and their keys. */
+public final class TransactWriteRequest implements Runnable, Consumer<Result> {
+    static final String DUPLICATE_KEY = "Transaction request cannot include multiple operations on one item";
+
+    private static final int MAX_PAYLOAD_BYTES = 4 << 20;
+
+    private final Call call;
+    private final @Nullable Digest clientToken;
+    private final UnboundAction[] unboundActions;
+    private final long[] keyLocators;
+
+    /** One for each action, unless there is a {@link #rejection}. */
+    private List<Operation> operations;
+
+    /** One for each operation that writes. */
+    private final List<RestorePoint> restorePoints = new ArrayList<>();
+
+    private Digest payload;
+    private boolean triedInheritedPayload;
+
+    /** The answer, unless the token has an outcome, if the actions do not fit the current tables or validation rules. */
+    private @Nullable Rejection rejection;
+
+    /** If {@code response} is a {@code cancellation}, a token gets that only from the ledger. */
+    private record Rejection(Response response, Result.@Nullable Cancelled cancellation) {}
+
+    private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
+
+    public TransactWriteRequest(Call call) {
+        this.call = call;
+        ApiContext context = call.getContext();
+        JsonReader json = context.json();
+        List<TransactAction> actions = null;
+        String tokenText = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "TransactItems" ->
+                    actions = Parameters.readList(
+                            json,
+                            Parameters.MAX_KEY_COUNT,
+                            _ -> context.patterns().actions().readObject(context));
+                case "ClientRequestToken" -> tokenText = json.readString();
+                case "ReturnConsumedCapacity" -> capacityDetail = Parameters.readCapacityDetail(json);
+                case "ReturnItemCollectionMetrics" -> Parameters.readMetricsOption(json);
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        actions = Parameters.require(actions, "TransactItems");
+        clientToken = tokenText == null ? null : context.digests().digestToken(tokenText);
+        unboundActions = new UnboundAction[actions.size()];
+        keyLocators = new long[actions.size()];
+        operations = new ArrayList<>(actions.size());
+        context.digests().beginPayload();
+        compileActions(actions);
+        payload = context.digests().digestPayload();
+    }
+
+    private void compileActions(List<TransactAction> actions) {
+        int payloadBytes = 0;
+        for (int index = 0; index < actions.size(); index++) {
+            switch (actions.get(index)) {
+                case TransactAction.Compiled(KeySchema schema, Operation operation) -> {
+                    WritePrograms.setActionCount(operation.program(), actions.size());
+                    addOperation(index, schema, operation);
+                }
+                case TransactAction.Parsed parsed -> compileAction(index, parsed);
+            }
+            UnboundAction action = unboundActions[index];
+            payloadBytes += action.program().length;
+            if (payloadBytes > MAX_PAYLOAD_BYTES) {
+                throw new ValidationException(
+                        "Transaction request cannot be larger than 4 MB, got at least " + payloadBytes + " bytes");
+            }
+            call.getContext().digests().addPayloadAction(action.tableName(), action.program(), action.keyAttributes());
+        }
+        rejectDuplicateKeys();
+    }
+
+    private void compileAction(int index, TransactAction.Parsed action) {
+        try {
+            ItemWrite write =
+                    ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), unboundActions.length);
+            addOperation(index, write.schema(), write.operation());
+        } catch (ApiException | ValidationException e) {
+            // An error that does not depend on the table is thrown again here.
+            WriteAction unbound = ItemWrite.createAction(action.kind(), action.parameters(), unboundActions.length);
+            String tableName = Tables.parseName(action.parameters().tableName);
+            byte[] program = compileWithoutTable(unbound);
+            unboundActions[index] = new UnboundAction(
+                    tableName, program, WritePrograms.hasAttributes(program) ? null : unbound.getAttributes());
+            recordRejection(index, e);
+        }
+    }
+
+    /** Throws only if no release accepts {@code action}, so that no token can have an outcome for it. */
+    private byte[] compileWithoutTable(WriteAction action) {
+        ExpressionCompiler compiler = call.getContext().compiler();
+        try {
+            return compiler.compileWrite(null, action);
+        } catch (ValidationException invalid) {
+            rejectAsInvalid(invalid);
+            try {
+                return compiler.compileWrite(null, action.setDialect(Dialect.LENIENT));
+            } catch (ValidationException _) {
+                throw invalid;
+            }
+        }
+    }
+
+    private void bindOperation(KeySchema schema, Operation operation) {
+        operations.add(operation);
+        RestorePoint restorePoint = schema.getTable().history().restorePoint();
+        if (restorePoint.mayRevertWrites() && WritePrograms.isWrite(operation.program())) {
+            restorePoints.add(restorePoint);
+        }
+    }
+
+    private void addOperation(int index, KeySchema schema, Operation operation) {
+        bindOperation(schema, operation);
+        byte[] program = operation.program();
+        byte[] keyAttributes = WritePrograms.hasAttributes(program) ? null : schema.decodeKey(operation.key());
+        unboundActions[index] = new UnboundAction(schema.getTable().name(), program, keyAttributes);
+        keyLocators[index] = unboundActions[index].createKeyLocator(schema);
+    }
+
+    /**
+     * Encodes the keys for the tables that now have the same names. The programs stay valid: they do not depend on the table, and an update whose key still fits has the same key attributes.
+     */
+    private Runnable rebindTables() {
+        operations = new ArrayList<>(unboundActions.length);
+        restorePoints.clear();
+        for (int index = 0; index < unboundActions.length; index++) {
+            UnboundAction action = unboundActions[index];
+            try {
+                KeySchema schema = call.getContext().tables().resolveTable(action.tableName());
+                bindOperation(schema, action.bindTo(schema));
+                keyLocators[index] = action.createKeyLocator(schema);
+            } catch (ApiException | ValidationException e) {
+                recordRejection(index, e);
+            }
+        }
+        rejectDuplicateKeys();
+        return this;
+    }
+
+    private void rejectDuplicateKeys() {
+        try {
+            Parameters.requireDistinctKeys(operations, Operation::key, DUPLICATE_KEY);
+        } catch (ValidationException e) {
+            rejectAsInvalid(e);
+        }
+    }
+
+    private void rejectAsInvalid(RuntimeException error) {
+        rejection = new Rejection(ApiError.VALIDATION.toResponse(String.valueOf(error.getMessage())), null);
+    }
+
+    private void recordRejection(int index, RuntimeException error) {
+        if (rejection != null) {
+            return;
+        }
+        int actionCount = unboundActions.length;
+        switch (error) {
+            case ApiException missingTable -> rejection = new Rejection(missingTable.toResponse(), null);
+            case KeySchemaException invalidKey ->
+                rejection = new Rejection(
+                        Cancellations.describeInvalidKey(
+                                actionCount, index, unboundActions[index].tableName(), invalidKey.getMessage()),
+                        Cancellations.createForInvalidKey(actionCount, index, invalidKey.getMessage()));
+            default -> rejectAsInvalid(error);
+        }
+    }
+
+    @Override
+    public void run() {
+        if (rejection == null) {
+            call.releaseInput(this::rebindTables);
+            if (capacityDetail.isRequested()) {
+                operations.forEach(operation -> WritePrograms.requireOldItemSize(operation.program()));
+            }
+            RandomGenerator random = call.getContext().loop().random();
+            Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
+            call.getDatabase(restorePoints).writeTransaction(token, payload, operations, keyLocators, this);
+        } else if (clientToken == null) {
+            call.handleCatalogError(rejection.response());
+        } else if (rejection.cancellation() != null && call.hasRefreshedCatalog()) {
+            call.getDatabase(restorePoints)
+                    .rejectTransaction(
+                            clientToken, payload, rejection.cancellation().reasons(), this);
+        } else {
+            call.getDatabase(restorePoints).writeTransaction(clientToken, payload, List.of(), this);
+        }
+    }
+
+    /** Switches to the digest that release 0.1.0 gave these actions, unless the leader has compared that already. */
+    private boolean adoptInheritedPayload() {
+        if (triedInheritedPayload) {
+            return false;
+        }
+        triedInheritedPayload = true;
+        Catalog catalog = call.getContext().catalog();
+        boolean isCompared = rejection == null;
+        List<Operation> inherited = new ArrayList<>();
+        for (UnboundAction action : unboundActions) {
+            TableDefinition deleted = catalog.findDeletedInheritedTable(action.tableName());
+            TableDefinition table = deleted == null ? catalog.getTable(action.tableName()) : deleted;
+            if (table == null) {
+                return false;
+            }
+            try {
+                inherited.add(action.bindTo(new KeySchema(table)));
+            } catch (ValidationException _) {
+                return false;
+            }
+            isCompared &= deleted == null;
+        }
+        if (!isCompared) {
+            payload = Operation.computeDigest(inherited, new ByteWriter(0));
+        }
+        return !isCompared;
+    }
+
+    private List<ItemReference.Name> listItems(List<Reason> reasons) {
+        List<ItemReference.Name> items = new ArrayList<>(unboundActions.length);
+        for (UnboundAction action : unboundActions) {
+            Reason reason = reasons.get(items.size());
+            // An outcome of an earlier release has no locator.
+            long locator = reason.keyLocator() == 0 ? keyLocators[items.size()] : reason.keyLocator();
+            items.add(new ItemReference.Name(
+                    action.tableName(), reason.code() == Reason.Code.NONE ? null : action.findKey(locator)));
+        }
+        return items;
+    }
+
+    private void respondToCommit(List<Integer> writeUnits) {
+        if (capacityDetail.isRequested()) {
+            call.respondWithObject(json -> writeCapacity(json, writeUnits));
+        } else {
+            call.sendResponse(Response.EMPTY_JSON);
+        }
+    }
+
+    /** If the token's first request did not ask for {@code writeUnits}, only a Put counts more than the minimum. */
+    private void writeCapacity(JsonGenerator json, List<Integer> writeUnits) {
+        var capacity = ConsumedCapacity.createForWriteTransaction(capacityDetail);
+        for (int index = 0; index < unboundActions.length; index++) {
+            UnboundAction action = unboundActions[index];
+            capacity.addUnits(
+                    action.tableName(),
+                    writeUnits.isEmpty()
+                            ? Items.getWriteUnits(WritePrograms.findPutItem(action.program()))
+                            : writeUnits.get(index));
+        }
+        capacity.writeArray(json);
+    }
+
+    /** The request is its own callback: after the wait, a lambda would be one more cache miss. */
+    @Override
+    public void accept(Result result) {
+        if (result instanceof Result.Committed && rejection != null && !call.hasRefreshedCatalog()) {
+            // A table that is missing here may just have been restored, without the writes of this commit.
+            call.handleCatalogError(rejection.response());
+        } else if (result instanceof Result.Committed committed) {
+            respondToCommit(committed.writeUnits());
+        } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
+            call.sendResponse(Cancellations.describeTransaction(cancelled, listItems(cancelled.reasons())));
+        } else if (result instanceof Result.Mismatch && adoptInheritedPayload()) {
+            run();
+        } else if (result instanceof Result.Absent && rejection != null) {
+            call.handleCatalogError(rejection.response());
+        } else if (result instanceof Result.Refused && Call.isTableDeleted(result)) {
+            call.markPossiblyApplied();
+            // Otherwise a restart would draw a new token or report a missing table.
+            boolean canRestart = clientToken != null && !call.hasRefreshedCatalog();
+            call.handleFailure(canRestart ? result : new Result.Unknown());
+        } else if (result instanceof Result.Revoked) {
+            call.sendResponse(Cancellations.describeRevoked(unboundActions.length));
+        } else {
+            call.handleFailure(result);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package wold.gateway.api.item;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import wold.gateway.api.Call;
+import wold.gateway.api.parameter.Parameters;
+import wold.item.Digest;
+import wold.item.RestorePoint;
+import wold.item.TableDefinition;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Result;
+
+/** DescribeTransaction and CancelTransaction. */
+public final class TransactionStatusRequests {
+    private static final String REVOKED_MESSAGE =
+            Cancellations.REVOKED + ". A commit from over ten minutes before that would have expired from the ledger";
+
+    private TransactionStatusRequests() {}
+
+    public static Runnable prepareDescribe(Call call) {
+        Digest token = readToken(call);
+        return () -> fetchStatus(call, (database, callback) -> database.describeTransaction(token, callback));
+    }
+
+    public static Runnable prepareCancel(Call call) {
+        Digest token = readToken(call);
+        return () -> fetchStatus(call, (database, callback) -> database.cancelTransaction(token, callback));
+    }
+
+    /**
+     * A restore fences the shards once its staging tables exist. So a catalog that the token's shard has accepted can lack a
+     * publication only if it has a staging table.
+     */
+    private static void fetchStatus(Call call, BiConsumer<Database, Consumer<Result>> sendRequest) {
+        sendRequest.accept(call.getDatabase(), result -> {
+            if (!(result instanceof Result.Committed)) {
+                handleResult(call, result);
+            } else if (call.getContext().catalog().getTables().stream()
+                    .anyMatch(table -> TableDefinition.isStagingName(table.name()))) {
+                call.refreshCatalog(() -> checkCommit(call, result, sendRequest));
+            } else {
+                checkCommit(call, result, sendRequest);
+            }
+        });
+    }
+
+    /** A ledger record does not name its tables, so a commit is checked against the restores of all current tables. */
+    private static void checkCommit(Call call, Result commit, BiConsumer<Database, Consumer<Result>> sendRequest) {
+        List<RestorePoint> restorePoints = call.getContext().catalog().getTables().stream()
+                .map(table -> table.history().restorePoint())
+                .filter(RestorePoint::mayRevertWrites)
+                .toList();
+        if (restorePoints.isEmpty()) {
+            handleResult(call, commit);
+        } else {
+            sendRequest.accept(call.getDatabase(restorePoints), checked -> handleResult(call, checked));
+        }
+    }
+
+    private static Digest readToken(Call call) {
+        return call.getContext().digests().digestToken(Parameters.readOnlyString(call.getJson(), "ClientRequestToken"));
+    }
+
+    private static void handleResult(Call call, Result result) {
+        switch (result) {
+            case Result.Committed _ -> respondWithStatus(call, "COMMITTED");
+            case Result.InProgress _ -> respondWithStatus(call, "IN_PROGRESS");
+            case Result.Absent _ -> respondWithStatus(call, "NOT_FOUND");
+            case Result.Revoked _ ->
+                call.respondWithObject(json -> json.writeStringProperty("Status", "UNKNOWN")
+                        .writeBooleanProperty("Revoked", true)
+                        .writeStringProperty("Message", REVOKED_MESSAGE));
+            case Result.Cancelled cancelled ->
+                call.respondWithObject(json -> Cancellations.writeReasons(
+                        json.writeStringProperty("Status", "CANCELLED"), cancelled.reasons(), List.of()));
+            case Result.Refused _,
+                    Result.Unknown _,
+                    Result.Mismatch _,
+                    Result.Written _,
+                    Result.Items _,
+                    Result.Page _,
+                    Result.Versions _,
+                    Result.Sizes _,
+                    Result.TableSize _,
+                    Result.Votes _ -> call.handleFailure(result);
+        }
+    }
+
+    private static void respondWithStatus(Call call, String status) {
+        call.respondWithObject(json -> json.writeStringProperty("Status", status));
+    }
+}

@@ -1,0 +1,271 @@
+package wold.gateway.api.table;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import wold.catalog.Catalog;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Call;
+import wold.gateway.api.Failures;
+import wold.gateway.api.TableSizes;
+import wold.gateway.api.Tables;
+import wold.gateway.api.parameter.Parameters;
+import wold.gateway.json.JsonReader;
+import wold.item.ConflictMode;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.KeyAttribute;
+import wold.item.ValidationException;
+import wold.metadata.MapStatus;
+
+/** DescribeTable, ListTables, UpdateTable and DeleteTable. */
+public final class TableRequests {
+    private static final int MAX_LIST_COUNT = 100;
+
+    private TableRequests() {}
+
+    public static Runnable prepareDescribe(Call call) {
+        String name = readTableName(call);
+        TableSizes sizes = call.getContext().sizes();
+        return () -> {
+            TableDefinition cachedTable = call.getContext().catalog().getTable(name);
+            if (cachedTable != null) {
+                // Overlaps the sample's round trip with that of the catalog's refresh.
+                sizes.estimateSize(cachedTable.id(), _ -> {});
+            }
+            readTable(
+                    call,
+                    name,
+                    table -> sizes.estimateSize(table.id(), size -> respondWithTable(call, "Table", table, size)));
+        };
+    }
+
+    public static Runnable prepareList(Call call) {
+        JsonReader json = call.getJson();
+        String startName = "";
+        int limit = MAX_LIST_COUNT;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "ExclusiveStartTableName" -> startName = Tables.parseName(json.readString());
+                case "Limit" -> limit = json.readInt(1, MAX_LIST_COUNT);
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        return createListTask(call, startName, limit);
+    }
+
+    private static Runnable createListTask(Call call, String startName, int limit) {
+        Catalog catalog = call.getContext().catalog();
+        return () -> call.refreshCatalog(() -> call.respondWithObject(json -> {
+            List<String> names = catalog.getTables().stream()
+                    .map(TableDefinition::name)
+                    .filter(name -> name.compareTo(startName) > 0)
+                    .toList();
+            json.writeArrayPropertyStart("TableNames");
+            names.stream().limit(limit).forEach(json::writeString);
+            json.writeEndArray();
+            if (names.size() > limit) {
+                json.writeStringProperty("LastEvaluatedTableName", names.get(limit - 1));
+            }
+        }));
+    }
+
+    public static Runnable prepareUpdate(Call call) {
+        JsonReader json = call.getJson();
+        String tableName = null;
+        Boolean enabled = null;
+        ConflictMode conflictMode = null;
+        boolean hasSetting = false;
+        for (String name; (name = json.nextMember()) != null; ) {
+            hasSetting |= !name.equals("TableName");
+            switch (name) {
+                case "TableName" -> tableName = json.readString();
+                case "DeletionProtectionEnabled" -> enabled = json.readBoolean();
+                case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
+                default -> TableSettings.readSetting(json, name);
+            }
+        }
+        String name = Tables.parseName(tableName);
+        if (!hasSetting) {
+            throw new ValidationException(
+                    "At least one of DeletionProtectionEnabled, ConflictMode or another table setting is required");
+        }
+        return createUpdateTask(call, name, enabled, conflictMode);
+    }
+
+    /** A null parameter leaves its property unchanged. */
+    private static Runnable createUpdateTask(
+            Call call, String name, @Nullable Boolean deletionProtected, @Nullable ConflictMode conflictMode) {
+        return () -> updateTable(
+                call,
+                name,
+                table -> table.withSettings(
+                        Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
+                        table.timeToLiveAttribute(),
+                        Objects.requireNonNullElse(conflictMode, table.conflictMode())),
+                table -> respondWithTable(call, "TableDescription", table, null));
+    }
+
+    public static Runnable prepareDelete(Call call) {
+        String name = readTableName(call);
+        return () -> readTableToChange(
+                call,
+                name,
+                table -> call.getCatalog().deleteTable(table, status -> {
+                    if (status == MapStatus.OK) {
+                        // A concurrent update may have cleared the protection after this call's read.
+                        TableDefinition deleted = table.withSettings(
+                                        false, table.timeToLiveAttribute(), table.conflictMode())
+                                .withState(table.id(), true);
+                        respondWithTable(call, "TableDescription", deleted, null);
+                    } else {
+                        respondWithFailure(call, status, name);
+                    }
+                }));
+    }
+
+    static String readTableName(Call call) {
+        return Tables.parseName(Parameters.readOnlyString(call.getJson(), "TableName"));
+    }
+
+    /** Passes the table's current definition to {@code onFound}, or responds with an error. */
+    static void readTable(Call call, String name, Consumer<TableDefinition> onFound) {
+        call.refreshCatalog(() -> passCachedTable(call, name, onFound));
+    }
+
+    /** A request can wait in a paused node or in the network while its client repeats it elsewhere, and then creates a table of that name. */
+    private static void readTableToChange(Call call, String name, Consumer<TableDefinition> onFound) {
+        call.refreshCatalog(() -> {
+            TableDefinition table = call.getContext().catalog().getTable(name);
+            if (table == null) {
+                call.getCatalog()
+                        .recordCall(status ->
+                                respondWithFailure(call, status == MapStatus.OK ? MapStatus.NOT_FOUND : status, name));
+            } else if (call.getRequestTime().mayPrecedeActivation(table.history())) {
+                call.sendResponse(Failures.NEWER_TABLE);
+            } else {
+                onFound.accept(table);
+            }
+        });
+    }
+
+    /** Changes the table and passes its new definition to {@code onUpdated}, or responds with an error. */
+    static void updateTable(
+            Call call, String name, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
+        // The last evaluation is the one that commits. The cache can have later changes too.
+        TableDefinition[] updatedTable = new TableDefinition[1];
+        readTableToChange(
+                call,
+                name,
+                table -> call.getCatalog()
+                        .updateTable(table, current -> updatedTable[0] = applyChange(current, change), status -> {
+                            if (status == MapStatus.OK) {
+                                onUpdated.accept(updatedTable[0]);
+                            } else {
+                                respondWithFailure(call, status, name);
+                            }
+                        }));
+    }
+
+    private static TableDefinition applyChange(TableDefinition table, UnaryOperator<TableDefinition> change) {
+        TableDefinition changed = change.apply(table);
+        return changed.equals(table)
+                ? table
+                : changed.withHistory(table.history().withNextSettingsVersion());
+    }
+
+    private static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
+        TableDefinition table = call.getContext().catalog().getTable(name);
+        if (table == null) {
+            respondWithFailure(call, MapStatus.NOT_FOUND, name);
+        } else {
+            onFound.accept(table);
+        }
+    }
+
+    static void respondWithFailure(Call call, MapStatus status, String name) {
+        TableDefinition table = call.getContext().catalog().getTable(name);
+        if (status == MapStatus.NOT_FOUND && table != null && table.deleting()) {
+            call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse("Table " + name + " is being deleted"));
+            return;
+        }
+        call.sendResponse(Failures.describeStatus(
+                status, "Table: " + name, "it has deletion protection. Disable that with UpdateTable first"));
+    }
+
+    static void respondWithTable(Call call, String memberName, TableDefinition table, TableSizes.@Nullable Size size) {
+        BigDecimal creationSeconds = BigDecimal.valueOf(table.creationMillis(), 3);
+        call.respondWithObject(json -> {
+            json.writeObjectPropertyStart(memberName)
+                    .writeStringProperty("TableName", table.name())
+                    .writeStringProperty(
+                            "TableArn", Tables.formatArn(call.getContext().region(), table.name()))
+                    .writeStringProperty("TableStatus", table.deleting() ? "DELETING" : "ACTIVE")
+                    .writeNumberProperty("CreationDateTime", creationSeconds)
+                    .writeStringProperty("TableId", table.computeUuid().toString())
+                    .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected())
+                    .writeStringProperty("ConflictMode", table.conflictMode().name())
+                    .writeNumberProperty("SettingsVersion", table.history().settingsVersion());
+            writeKeys(json, table, "KeySchema", "KeyType", key -> key.equals(table.partitionKey()) ? "HASH" : "RANGE");
+            writeKeys(
+                    json,
+                    table,
+                    "AttributeDefinitions",
+                    "AttributeType",
+                    key -> key.type().name());
+            if (size != null) {
+                json.writeNumberProperty("ItemCount", size.itemCount())
+                        .writeNumberProperty("TableSizeBytes", size.byteCount());
+            }
+            if (table.history().restored()) {
+                json.writeObjectPropertyStart("RestoreSummary")
+                        .writeNumberProperty("RestoreDateTime", creationSeconds)
+                        .writeBooleanProperty("RestoreInProgress", false)
+                        .writeEndObject();
+            }
+            if (call.getContext().catalog().mayHaveUnrecordedRestore(table)) {
+                json.writeBooleanProperty("MayBeRestored", true);
+            }
+            writeBilling(json, creationSeconds);
+            json.writeEndObject();
+        });
+    }
+
+    /** Writes the members of an on-demand table of the standard class. */
+    private static void writeBilling(JsonGenerator json, BigDecimal creationSeconds) {
+        json.writeObjectPropertyStart("BillingModeSummary")
+                .writeStringProperty("BillingMode", "PAY_PER_REQUEST")
+                .writeNumberProperty("LastUpdateToPayPerRequestDateTime", creationSeconds)
+                .writeEndObject();
+        json.writeObjectPropertyStart("ProvisionedThroughput")
+                .writeNumberProperty("NumberOfDecreasesToday", 0)
+                .writeNumberProperty("ReadCapacityUnits", 0)
+                .writeNumberProperty("WriteCapacityUnits", 0)
+                .writeEndObject();
+        json.writeObjectPropertyStart("TableClassSummary")
+                .writeStringProperty("TableClass", "STANDARD")
+                .writeEndObject();
+    }
+
+    private static void writeKeys(
+            JsonGenerator json,
+            TableDefinition table,
+            String listName,
+            String propertyName,
+            Function<KeyAttribute, String> property) {
+        KeyAttribute sortKey = table.sortKey();
+        json.writeArrayPropertyStart(listName);
+        for (KeyAttribute key :
+                sortKey == null ? List.of(table.partitionKey()) : List.of(table.partitionKey(), sortKey)) {
+            json.writeStartObject()
+                    .writeStringProperty("AttributeName", key.name())
+                    .writeStringProperty(propertyName, property.apply(key))
+                    .writeEndObject();
+        }
+        json.writeEndArray();
+    }
+}

@@ -1,0 +1,98 @@
+package wold.gateway.api.table;
+
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Call;
+import wold.gateway.api.Tables;
+import wold.gateway.api.parameter.Parameters;
+import wold.gateway.json.JsonReader;
+import wold.item.TableDefinition;
+
+/** UpdateTimeToLive and DescribeTimeToLive. A change takes effect at once, and repeating it succeeds. */
+public final class TimeToLiveRequests {
+    private static final String SPECIFICATION = "TimeToLiveSpecification";
+
+    private record Specification(boolean enabled, String attributeName) {
+        /** Replacing or disabling another attribute than the one named is more likely a mistake than intended. */
+        boolean appliesTo(TableDefinition table) {
+            return table.timeToLiveAttribute() == null || attributeName.equals(table.timeToLiveAttribute());
+        }
+    }
+
+    private TimeToLiveRequests() {}
+
+    public static Runnable prepareDescribe(Call call) {
+        String name = TableRequests.readTableName(call);
+        return () -> TableRequests.readTable(
+                call,
+                name,
+                table -> call.respondWithObject(json -> {
+                    String attributeName = table.timeToLiveAttribute();
+                    json.writeObjectPropertyStart("TimeToLiveDescription")
+                            .writeStringProperty("TimeToLiveStatus", attributeName == null ? "DISABLED" : "ENABLED");
+                    if (attributeName != null) {
+                        json.writeStringProperty("AttributeName", attributeName);
+                    }
+                    json.writeEndObject();
+                }));
+    }
+
+    public static Runnable prepareUpdate(Call call) {
+        JsonReader json = call.getJson();
+        String tableName = null;
+        Specification specification = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "TableName" -> tableName = json.readString();
+                case SPECIFICATION -> specification = readSpecification(json);
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        return createUpdateTask(call, Tables.parseName(tableName), Parameters.require(specification, SPECIFICATION));
+    }
+
+    private static Specification readSpecification(JsonReader json) {
+        json.beginObject();
+        Boolean enabled = null;
+        String attributeName = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "Enabled" -> enabled = json.readBoolean();
+                case "AttributeName" -> attributeName = CreateTableRequest.readAttributeName(json);
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        return new Specification(
+                Parameters.require(enabled, "Enabled"), Parameters.require(attributeName, "AttributeName"));
+    }
+
+    private static Runnable createUpdateTask(Call call, String tableName, Specification specification) {
+        String newAttribute = specification.enabled() ? specification.attributeName() : null;
+        return () -> TableRequests.updateTable(
+                call,
+                tableName,
+                table -> specification.appliesTo(table)
+                        ? table.withSettings(table.deletionProtected(), newAttribute, table.conflictMode())
+                        : table,
+                table -> {
+                    Runnable respond = () -> respondToUpdate(call, table, specification);
+                    if (specification.enabled()) {
+                        respond.run();
+                    } else {
+                        call.fenceShards(respond);
+                    }
+                });
+    }
+
+    private static void respondToUpdate(Call call, TableDefinition table, Specification specification) {
+        if (!specification.appliesTo(table)) {
+            call.sendResponse(ApiError.VALIDATION.toResponse(
+                    "TimeToLive is active on a different AttributeName: current AttributeName is "
+                            + table.timeToLiveAttribute()));
+            return;
+        }
+        call.respondWithObject(json -> json.writeObjectPropertyStart(SPECIFICATION)
+                .writeBooleanProperty("Enabled", specification.enabled())
+                .writeStringProperty("AttributeName", specification.attributeName())
+                .writeEndObject());
+    }
+}

@@ -1,0 +1,207 @@
+package wold.metadata;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.item.TableDefinition;
+import wold.routing.Topology;
+
+/**
+ * Everything that the metadata group stores. Immutable.
+ *
+ * @param clusterId a fingerprint of the founders and the creation settings
+ * @param version 0 for the bootstrap map, which is never stored; one more with each write
+ * @param tables by name
+ * @param accessKeys by id
+ */
+public record ClusterMap(
+        long clusterId,
+        long version,
+        Topology topology,
+        int nextTableId,
+        SortedMap<String, TableDefinition> tables,
+        SortedMap<String, AccessKey> accessKeys,
+        InheritedTables inheritedTables,
+        ExecutedCalls executedCalls,
+        TableDeletions tableDeletions,
+        Upgrade upgrade) {
+
+    public static ClusterMap createBootstrap(Topology topology, AccessKey initialKey) {
+        byte[] description = topology.getNodes().stream()
+                .map(node -> node.getId() + " " + node.member().name() + " " + node.getSite()
+                        + (node.member().gatewayOnly() ? " gateway" : ""))
+                .collect(Collectors.joining(",", topology.getShardCount() + "x" + topology.getSlotCount() + ":", ""))
+                .getBytes(StandardCharsets.UTF_8);
+        long clusterId = Digest.compute(description, 0, description.length).high();
+        SortedMap<String, TableDefinition> noTables = Collections.emptySortedMap();
+        return new ClusterMap(
+                        clusterId,
+                        0,
+                        topology,
+                        KeyLayout.FIRST_USER_TABLE_ID,
+                        noTables,
+                        Collections.emptySortedMap(),
+                        InheritedTables.NONE,
+                        ExecutedCalls.NONE,
+                        TableDeletions.NONE,
+                        Upgrade.createFromTopology(Upgrade.BOOTSTRAP_ID, topology))
+                .withAccessKey(initialKey);
+    }
+
+    public ClusterMap withVersion(long newVersion) {
+        return new ClusterMap(
+                clusterId,
+                newVersion,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                tableDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withMinNextTableId(int minId) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                Math.max(nextTableId, minId),
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                tableDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withTopology(Topology newTopology) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                newTopology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                tableDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withTable(TableDefinition table) {
+        int newNextTableId = Math.max(nextTableId, table.id() + 1);
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                newNextTableId,
+                copyWith(tables, table.name(), table),
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                tableDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withoutTable(String name) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                copyWithout(tables, name),
+                accessKeys,
+                inheritedTables.withDeleted(tables.get(name)),
+                executedCalls,
+                tableDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withAccessKey(AccessKey key) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                copyWith(accessKeys, key.id(), key),
+                inheritedTables,
+                executedCalls,
+                tableDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withoutAccessKey(String id) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                copyWithout(accessKeys, id),
+                inheritedTables,
+                executedCalls,
+                tableDeletions,
+                upgrade);
+    }
+
+    ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                newCalls,
+                tableDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withTableDeletions(TableDeletions newDeletions) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                newDeletions,
+                upgrade);
+    }
+
+    public ClusterMap withUpgrade(Upgrade newUpgrade) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                inheritedTables,
+                executedCalls,
+                tableDeletions,
+                newUpgrade);
+    }
+
+    private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {
+        SortedMap<String, V> copy = new TreeMap<>(source);
+        copy.put(key, value);
+        return Collections.unmodifiableSortedMap(copy);
+    }
+
+    private static <V> SortedMap<String, V> copyWithout(SortedMap<String, V> source, String key) {
+        SortedMap<String, V> copy = new TreeMap<>(source);
+        copy.remove(key);
+        return Collections.unmodifiableSortedMap(copy);
+    }
+}

@@ -1,0 +1,329 @@
+package wold.metadata;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
+import wold.item.ConflictMode;
+import wold.item.RestorePoint;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.KeyAttribute;
+import wold.item.TableHistory;
+import wold.routing.LeaderPlacement;
+import wold.routing.Member;
+import wold.routing.Move;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+
+/** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
+public final class ClusterMapCodec {
+    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls}, {@link TableDeletions} or {@link Upgrade}. */
+    private static final int FORMAT_VERSION = 3;
+
+    private static final int REPLICAS_SECTION_INDEX = 3;
+
+    // The flags of a table.
+    private static final int DELETING_FLAG = 1;
+    private static final int PIPELINED_FLAG = 2;
+    private static final int RESTORED_FLAG = 4;
+    private static final int HISTORY_FLAG = 8;
+
+    // The flags of an access key. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
+    private static final int DATA_RIGHTS_FLAG = 1;
+    private static final int READ_ONLY_FLAG = 2;
+
+    private ClusterMapCodec() {}
+
+    /** The members of a topology, and their encoding. */
+    record MemberList(List<Member> members, byte[] encoded) {
+        static final MemberList EMPTY = new MemberList(List.of(), new byte[0]);
+
+        static MemberList createFrom(Topology topology) {
+            List<Member> members =
+                    topology.getNodes().stream().map(NodeEntry::member).toList();
+            ByteWriter writer = new ByteWriter(4096);
+            writeList(writer, members, ClusterMapCodec::writeMember);
+            return new MemberList(members, writer.toByteArray());
+        }
+
+        /** Compares references, which {@link #decode} preserves. */
+        @SuppressWarnings("ReferenceEquality")
+        boolean isUsedBy(Topology topology) {
+            return !members.isEmpty() && topology.getNodes().getFirst().member() == members.getFirst();
+        }
+    }
+
+    public static byte[] encode(ClusterMap map) {
+        Topology topology = map.topology();
+        return MapSections.compressSections(List.of(
+                new ByteWriter(0)
+                        .writeByte(FORMAT_VERSION)
+                        .writeLong(map.clusterId())
+                        .writeVarint(map.version()),
+                new ByteWriter(0).writeBytes(MemberList.createFrom(topology).encoded()),
+                encodeNodeStates(topology),
+                encodeReplicas(topology),
+                encodeMovesAndLeaders(topology),
+                encodeCatalog(map)));
+    }
+
+    /** Returns the encoded size of all sections but that of the replicas, and without the executed calls and table deletions. */
+    static int measureWithoutReplicas(ClusterMap map) {
+        byte[] encoded = encode(map.withExecutedCalls(ExecutedCalls.NONE).withTableDeletions(TableDeletions.NONE));
+        return encoded.length - MapSections.splitMap(encoded).sections().get(REPLICAS_SECTION_INDEX).length;
+    }
+
+    static boolean hasEarlierFormat(byte[] encoded) {
+        return MapSections.decompressSections(encoded)[0] < FORMAT_VERSION;
+    }
+
+    public static ClusterMap decode(byte[] encoded) {
+        return decode(encoded, MemberList.EMPTY);
+    }
+
+    /** Reuses {@code known} if the map has those members. Decoding thousands would stall a loop at every version. */
+    static ClusterMap decode(byte[] encoded, MemberList known) {
+        ByteReader reader = new ByteReader(MapSections.decompressSections(encoded));
+        int formatVersion = reader.readByte();
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+            throw new DecodingException(
+                    "cluster map has format=" + formatVersion + ", expected 1 to " + FORMAT_VERSION);
+        }
+        long clusterId = reader.readLong();
+        long version = reader.readVarlong();
+        Topology topology = readTopology(reader, known, formatVersion);
+        int nextTableId = reader.readVarint();
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                indexBy(readList(reader, ClusterMapCodec::readTable), TableDefinition::name),
+                indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id),
+                switch (formatVersion) {
+                    case 1 -> new InheritedTables(nextTableId, List.of());
+                    case 2 -> InheritedTables.NONE;
+                    default -> new InheritedTables(reader.readVarint(), readList(reader, ClusterMapCodec::readTable));
+                },
+                formatVersion < 3
+                        ? ExecutedCalls.NONE
+                        : new ExecutedCalls(readList(
+                                reader,
+                                source -> new ExecutedCalls.Entry(
+                                        source.readLong(), source.readVarlong(), source.readBoolean()))),
+                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader),
+                formatVersion < 3
+                        ? Upgrade.createFromTopology(Upgrade.PENDING_ID, topology)
+                        : new Upgrade(reader.readVarlong(), reader.readVarint()));
+    }
+
+    private static ByteWriter encodeCatalog(ClusterMap map) {
+        ByteWriter writer = new ByteWriter(0).writeVarint(map.nextTableId());
+        writeList(writer, map.tables().values(), ClusterMapCodec::writeTable);
+        writeList(writer, map.accessKeys().values(), ClusterMapCodec::writeAccessKey);
+        writer.writeVarint(map.inheritedTables().idLimit());
+        writeList(writer, map.inheritedTables().deleted(), ClusterMapCodec::writeTable);
+        writeList(
+                writer,
+                map.executedCalls().entries(),
+                (target, entry) -> target.writeLong(entry.callId())
+                        .writeVarint(entry.signedSeconds())
+                        .writeBoolean(entry.isFirstAttempt()));
+        map.tableDeletions().writeTo(writer);
+        return writer.writeVarint(map.upgrade().id()).writeVarint(map.upgrade().maxInheritedNodeId());
+    }
+
+    private static ByteWriter encodeNodeStates(Topology topology) {
+        ByteWriter writer = new ByteWriter(0);
+        topology.getNodes()
+                .forEach(node -> writer.writeByte(node.state().ordinal()).writeVarint(node.weight()));
+        return writer;
+    }
+
+    private static ByteWriter encodeReplicas(Topology topology) {
+        ByteWriter writer =
+                new ByteWriter(0).writeVarint(topology.getShardCount()).writeByte(topology.getSlotCount());
+        for (int slot = 0; slot < topology.getSlotCount(); slot++) {
+            for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+                writer.writeVarint(topology.getReplicas(shard)[slot]);
+            }
+        }
+        return writer;
+    }
+
+    private static ByteWriter encodeMovesAndLeaders(Topology topology) {
+        ByteWriter writer = new ByteWriter(0);
+        writeList(writer, topology.getMoves(), ClusterMapCodec::writeMove);
+        LeaderPlacement leaders = topology.getLeaderPlacement();
+        writeList(writer, leaders.sites(), ClusterMapCodec::writeString);
+        writer.writeByte(leaders.siteCount()).writeBytes(leaders.shedShards().toByteArray());
+        return writer;
+    }
+
+    private static Topology readTopology(ByteReader reader, MemberList known, int formatVersion) {
+        byte[] encodedMembers = reader.readBytes();
+        List<Member> members = Arrays.equals(encodedMembers, known.encoded())
+                ? known.members()
+                : readList(new ByteReader(encodedMembers), ClusterMapCodec::readMember);
+        NodeEntry.State[] states = NodeEntry.State.values();
+        List<NodeEntry> nodes = new ArrayList<>(members.size());
+        for (Member member : members) {
+            nodes.add(new NodeEntry(
+                    member,
+                    reader.readEnum(states),
+                    formatVersion == 1 ? NodeEntry.DEFAULT_WEIGHT : reader.readVarint()));
+        }
+        int[][] replicasByShard = new int[reader.readCount() + 1][reader.readByte()];
+        for (int slot = 0; slot < replicasByShard[0].length; slot++) {
+            for (int[] replicas : replicasByShard) {
+                replicas[slot] = reader.readVarint();
+            }
+        }
+        List<Move> moves = readList(reader, ClusterMapCodec::readMove);
+        List<String> leaderSites = readList(reader, ClusterMapCodec::readString);
+        LeaderPlacement leaders = formatVersion == 1
+                ? new LeaderPlacement(leaderSites, 1)
+                : new LeaderPlacement(leaderSites, reader.readByte(), BitSet.valueOf(reader.readBytes()));
+        return new Topology(nodes, replicasByShard, moves, leaders);
+    }
+
+    static void writeMember(ByteWriter writer, Member member) {
+        writer.writeVarint(member.id());
+        for (String text : List.of(member.name(), member.site(), member.peerAddress(), member.endpoint())) {
+            writeString(writer, text);
+        }
+        writer.writeBoolean(member.gatewayOnly());
+    }
+
+    static Member readMember(ByteReader reader) {
+        return new Member(
+                reader.readVarint(),
+                readString(reader),
+                readString(reader),
+                readString(reader),
+                readString(reader),
+                reader.readBoolean());
+    }
+
+    static void writeMove(ByteWriter writer, Move move) {
+        writer.writeVarint(move.shard()).writeByte(move.slot());
+        writer.writeVarint(move.sourceId()).writeVarint(move.mapVersion());
+    }
+
+    static Move readMove(ByteReader reader) {
+        return new Move(reader.readVarint(), reader.readByte(), reader.readVarint(), reader.readVarlong());
+    }
+
+    private static void writeTable(ByteWriter writer, TableDefinition table) {
+        writeString(writer.writeVarint(table.id()), table.name());
+        writeKeyAttribute(writer, table.partitionKey());
+        writer.writeBoolean(table.sortKey() != null);
+        if (table.sortKey() != null) {
+            writeKeyAttribute(writer, table.sortKey());
+        }
+        writer.writeVarint(table.creationMillis()).writeBoolean(table.deletionProtected());
+        writer.writeBoolean(table.timeToLiveAttribute() != null);
+        if (table.timeToLiveAttribute() != null) {
+            writeString(writer, table.timeToLiveAttribute());
+        }
+        TableHistory history = table.history();
+        writer.writeByte(HISTORY_FLAG
+                | (table.deleting() ? DELETING_FLAG : 0)
+                | (history.restored() ? RESTORED_FLAG : 0)
+                | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
+        writer.writeVarint(history.activationMillis())
+                .writeVarint(history.activationSignedSeconds())
+                .writeVarint(history.settingsVersion());
+        history.restorePoint().writeTo(writer);
+    }
+
+    private static TableDefinition readTable(ByteReader reader) {
+        int id = reader.readVarint();
+        String name = readString(reader);
+        KeyAttribute partitionKey = readKeyAttribute(reader);
+        KeyAttribute sortKey = reader.readBoolean() ? readKeyAttribute(reader) : null;
+        long creationMillis = reader.readVarlong();
+        boolean deletionProtected = reader.readBoolean();
+        String timeToLiveAttribute = reader.readBoolean() ? readString(reader) : null;
+        int flags = reader.readByte();
+        return new TableDefinition(
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                (flags & DELETING_FLAG) != 0,
+                (flags & PIPELINED_FLAG) != 0 ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE,
+                (flags & HISTORY_FLAG) == 0
+                        ? TableHistory.EMPTY
+                        : new TableHistory(
+                                reader.readVarlong(),
+                                reader.readVarlong(),
+                                reader.readVarint(),
+                                (flags & RESTORED_FLAG) != 0,
+                                RestorePoint.readFrom(reader)));
+    }
+
+    private static void writeKeyAttribute(ByteWriter writer, KeyAttribute attribute) {
+        writeString(writer, attribute.name());
+        writer.writeByte(attribute.type().ordinal());
+    }
+
+    private static KeyAttribute readKeyAttribute(ByteReader reader) {
+        return new KeyAttribute(readString(reader), reader.readEnum(TableDefinition.KeyType.values()));
+    }
+
+    private static void writeAccessKey(ByteWriter writer, AccessKey key) {
+        writeString(writer, key.id());
+        writeString(writer, key.secret());
+        writer.writeByte((key.dataRights() ? DATA_RIGHTS_FLAG : 0) | (key.readOnly() ? READ_ONLY_FLAG : 0))
+                .writeBoolean(key.adminRights());
+    }
+
+    private static AccessKey readAccessKey(ByteReader reader) {
+        String id = readString(reader);
+        String secret = readString(reader);
+        int flags = reader.readByte();
+        return new AccessKey(
+                id, secret, (flags & DATA_RIGHTS_FLAG) != 0, reader.readBoolean(), (flags & READ_ONLY_FLAG) != 0);
+    }
+
+    static void writeString(ByteWriter writer, String text) {
+        writer.writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static String readString(ByteReader reader) {
+        return new String(reader.readBytes(), StandardCharsets.UTF_8);
+    }
+
+    static <T> void writeList(ByteWriter writer, Collection<T> elements, BiConsumer<ByteWriter, T> writeElement) {
+        writer.writeVarint(elements.size());
+        elements.forEach(element -> writeElement.accept(writer, element));
+    }
+
+    static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> readElement) {
+        List<T> elements = new ArrayList<>();
+        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+            elements.add(readElement.apply(reader));
+        }
+        return elements;
+    }
+
+    private static <T> SortedMap<String, T> indexBy(List<T> elements, Function<T, String> getKey) {
+        SortedMap<String, T> index = new TreeMap<>();
+        elements.forEach(element -> index.put(getKey.apply(element), element));
+        return Collections.unmodifiableSortedMap(index);
+    }
+}

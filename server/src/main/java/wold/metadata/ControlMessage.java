@@ -1,0 +1,216 @@
+package wold.metadata;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
+import wold.routing.Member;
+import wold.routing.Move;
+import wold.runtime.ResourceMeter.DiskUsage;
+
+/** A message of the control plane. All are idempotent, and their senders repeat them for as long as they matter. */
+public sealed interface ControlMessage {
+    int MAP_VERSION = 80;
+    int MAP = 81;
+    int JOIN = 82;
+    int JOIN_REFUSAL = 83;
+    int HEARTBEAT = 84;
+    int FINISHED_MOVES = 85;
+    int COLLECTED_HEARTBEATS = 86;
+    int LOOP_HEALTH = 87;
+    int REPLACEMENT_TIMERS = 88;
+    int WALL_TIME_REQUEST = 89;
+    int WALL_TIME = 90;
+
+    int getType();
+
+    void writeTo(ByteWriter writer);
+
+    static ControlMessage readFrom(int type, ByteReader reader) {
+        return switch (type) {
+            case MAP_VERSION ->
+                new MapVersion(reader.readVarlong(), ClusterMapCodec.readList(reader, ByteReader::readLong));
+            case MAP -> new EncodedMap(reader.readVarlong(), MapSections.readFrom(reader));
+            case JOIN -> new Join(ClusterMapCodec.readMember(reader));
+            case JOIN_REFUSAL -> new JoinRefusal(ClusterMapCodec.readString(reader));
+            case HEARTBEAT -> Heartbeat.readFrom(reader);
+            case COLLECTED_HEARTBEATS -> CollectedHeartbeats.readFrom(reader);
+            case LOOP_HEALTH -> new LoopHealth(reader.readVarint(), Health.readFrom(reader));
+            case REPLACEMENT_TIMERS -> ReplacementTimers.readFrom(reader);
+            case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
+            case WALL_TIME_REQUEST -> new WallTimeRequest(reader.readVarint(), reader.readLong());
+            case WALL_TIME -> new WallTime(reader.readLong(), reader.readLong());
+            default -> throw new DecodingException("unknown control message type=" + type);
+        };
+    }
+
+    /** The sender's version. A receiver with a newer map sends the sections that differ; one with an older map sends its own version. */
+    record MapVersion(long version, List<Long> sectionHashes) implements ControlMessage {
+        @Override
+        public int getType() {
+            return MAP_VERSION;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeList(writer.writeVarint(version), sectionHashes, ByteWriter::writeLong);
+        }
+    }
+
+    record EncodedMap(long version, MapSections sections) implements ControlMessage {
+        @Override
+        public int getType() {
+            return MAP;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            sections.writeTo(writer.writeVarint(version));
+        }
+    }
+
+    /** Asks the receiver to add the sender to the map, or to update its addresses. */
+    record Join(Member member) implements ControlMessage {
+        @Override
+        public int getType() {
+            return JOIN;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeMember(writer, member);
+        }
+    }
+
+    record JoinRefusal(String reason) implements ControlMessage {
+        @Override
+        public int getType() {
+            return JOIN_REFUSAL;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeString(writer, reason);
+        }
+    }
+
+    /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
+    record Heartbeat(List<Long> roundTripNanosBySite, Health health, DiskUsage disk) implements ControlMessage {
+        static Heartbeat readFrom(ByteReader reader) {
+            return new Heartbeat(
+                    ClusterMapCodec.readList(reader, ByteReader::readVarlong),
+                    Health.readFrom(reader),
+                    new DiskUsage(reader.readVarlong(), reader.readVarlong()));
+        }
+
+        @Override
+        public int getType() {
+            return HEARTBEAT;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
+            health.writeTo(writer);
+            writer.writeVarint(disk.storedBytes()).writeVarint(disk.freeBytes());
+        }
+    }
+
+    /** One loop's part of the {@link Heartbeat}, sent to the control loop of its own node. */
+    record LoopHealth(int loopIndex, Health health) implements ControlMessage {
+        @Override
+        public int getType() {
+            return LOOP_HEALTH;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            health.writeTo(writer.writeVarint(loopIndex));
+        }
+    }
+
+    /** The heartbeats that the sender has received since its last own one, which may be among them. */
+    record CollectedHeartbeats(Map<Integer, Heartbeat> heartbeatByNodeId) implements ControlMessage {
+        static CollectedHeartbeats readFrom(ByteReader reader) {
+            Map<Integer, Heartbeat> heartbeats = new TreeMap<>();
+            for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+                heartbeats.put(reader.readVarint(), Heartbeat.readFrom(reader));
+            }
+            return new CollectedHeartbeats(heartbeats);
+        }
+
+        @Override
+        public int getType() {
+            return COLLECTED_HEARTBEATS;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(heartbeatByNodeId.size());
+            heartbeatByNodeId.forEach((nodeId, heartbeat) -> heartbeat.writeTo(writer.writeVarint(nodeId)));
+        }
+    }
+
+    /** For each silent node, the part of its replacement delay that has elapsed on the sender. */
+    record ReplacementTimers(Map<Integer, Long> elapsedNanosByNodeId) implements ControlMessage {
+        static ReplacementTimers readFrom(ByteReader reader) {
+            Map<Integer, Long> elapsedNanosByNodeId = new TreeMap<>();
+            for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+                elapsedNanosByNodeId.put(reader.readVarint(), reader.readVarlong());
+            }
+            return new ReplacementTimers(elapsedNanosByNodeId);
+        }
+
+        @Override
+        public int getType() {
+            return REPLACEMENT_TIMERS;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(elapsedNanosByNodeId.size());
+            elapsedNanosByNodeId.forEach(
+                    (nodeId, elapsedNanos) -> writer.writeVarint(nodeId).writeVarint(elapsedNanos));
+        }
+    }
+
+    /** Requests a {@link WallTime} for the sender's loop. {@code requestNanos} is the sender's monotonic time. */
+    record WallTimeRequest(int loopIndex, long requestNanos) implements ControlMessage {
+        @Override
+        public int getType() {
+            return WALL_TIME_REQUEST;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(loopIndex).writeLong(requestNanos);
+        }
+    }
+
+    record WallTime(long wallMillis, long requestNanos) implements ControlMessage {
+        @Override
+        public int getType() {
+            return WALL_TIME;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeLong(wallMillis).writeLong(requestNanos);
+        }
+    }
+
+    /** The sender leads these shards, and their committed configurations reflect the moves. */
+    record FinishedMoves(List<Move> moves) implements ControlMessage {
+        @Override
+        public int getType() {
+            return FINISHED_MOVES;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeList(writer, moves, ClusterMapCodec::writeMove);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package wold.metadata;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
+import wold.routing.Member;
+import wold.routing.NodeEntry;
+import wold.runtime.Invariants;
+import wold.runtime.Network;
+
+/** The newest committed map that a node has seen. All its loops share it, so the version never decreases for any. */
+public final class MapCache {
+    private final ClusterMap bootstrapMap;
+    private final MapFiles files;
+    private final Network network;
+    private volatile ClusterMap map;
+    private volatile boolean isBootstrapMapConfirmed;
+    private volatile boolean mayHaveUnfencedKey;
+    private ObjLongConsumer<AccessKey> revocationListener = (_, _) -> {};
+    private Consumer<ClusterMap> mapListener = _ -> {};
+    private MapSections sections;
+    private ClusterMapCodec.MemberList memberList;
+
+    /** Starts from the saved map, or from the bootstrap map if there is none. Blocks. */
+    public MapCache(ClusterMap bootstrapMap, List<Seed> seeds, MapFiles files, Network network) {
+        this.bootstrapMap = bootstrapMap;
+        this.files = files;
+        this.network = network;
+        byte[] encoded = files.loadMap(bootstrapMap);
+        map = ClusterMapCodec.decode(encoded, ClusterMapCodec.MemberList.createFrom(bootstrapMap.topology()));
+        sections = MapSections.splitMap(encoded);
+        mayHaveUnfencedKey = ClusterMapCodec.hasEarlierFormat(encoded);
+        memberList = ClusterMapCodec.MemberList.createFrom(map.topology());
+        for (NodeEntry node : map.topology().getNodes()) {
+            network.registerPeer(node.getId(), node.member().peerAddress());
+        }
+        publishRemovedNodes(map);
+        // Either the stored map or the configuration may have the outdated address.
+        for (NodeEntry founder : bootstrapMap.topology().getNodes()) {
+            network.registerConfiguredAddress(founder.getId(), founder.member().peerAddress());
+        }
+        for (Seed seed : seeds) {
+            network.registerConfiguredAddress(seed.nodeId(), seed.peerAddress());
+            if (map.version() == 0 || map.topology().getNode(seed.nodeId()) == null) {
+                network.registerPeer(seed.nodeId(), seed.peerAddress());
+            }
+        }
+    }
+
+    /** {@code listener} gets each key that a new map lacks, and that map's version. */
+    public synchronized void setRevocationListener(ObjLongConsumer<AccessKey> listener) {
+        revocationListener = listener;
+    }
+
+    /** {@code listener} gets the cached map, and then each new one. */
+    public synchronized void setMapListener(Consumer<ClusterMap> listener) {
+        mapListener = listener;
+        listener.accept(map);
+    }
+
+    public ClusterMap getMap() {
+        return map;
+    }
+
+    public ClusterMap getBootstrapMap() {
+        return bootstrapMap;
+    }
+
+    /** Returns false while the node has only the bootstrap map, which an empty disk yields in a cluster of any age. */
+    public boolean isConfirmed() {
+        return map.version() > 0 || isBootstrapMapConfirmed;
+    }
+
+    /** Records that the metadata group, another node or this node's witness knows of no newer map. */
+    public void confirmBootstrapMap() {
+        isBootstrapMapConfirmed = true;
+    }
+
+    /** Returns whether the map may have a key that an earlier release revoked, which recorded that on no shard. */
+    public boolean mayHaveUnfencedKey() {
+        return mayHaveUnfencedKey;
+    }
+
+    /** Records that the map has been read from the metadata group. */
+    void recordRefresh() {
+        mayHaveUnfencedKey = false;
+    }
+
+    public void retrySave() {
+        files.retrySave();
+    }
+
+    /** Omits the sections that have one of {@code knownHashes}. */
+    public synchronized ControlMessage.EncodedMap getEncodedMap(List<Long> knownHashes) {
+        return new ControlMessage.EncodedMap(map.version(), sections.omitSections(knownHashes));
+    }
+
+    synchronized ControlMessage.MapVersion getMapVersion() {
+        return new ControlMessage.MapVersion(map.version(), sections.hashes());
+    }
+
+    /** Ignores {@code message} if the cache has replaced an omitted section since it announced its version. */
+    synchronized void offerMap(ControlMessage.EncodedMap message) {
+        byte[] encoded = message.sections().assembleMap(sections);
+        if (encoded != null) {
+            offerMap(message.version(), encoded);
+        }
+    }
+
+    /** Adopts a committed map if {@code version} is newer than the cached one. */
+    synchronized void offerMap(long version, byte[] encoded) {
+        if (version <= map.version()) {
+            return;
+        }
+        ClusterMap newMap = ClusterMapCodec.decode(encoded, memberList);
+        if (newMap.version() != version || newMap.clusterId() != map.clusterId()) {
+            throw Invariants.createViolation(
+                    "expected map version=%d of clusterId=%x, got version=%d of clusterId=%x",
+                    version, map.clusterId(), newMap.version(), newMap.clusterId());
+        }
+        if (!memberList.isUsedBy(newMap.topology())) {
+            memberList = ClusterMapCodec.MemberList.createFrom(newMap.topology());
+            // A node must be reachable before any loop sees the map that lists it.
+            for (Member member : memberList.members()) {
+                if (!map.topology().hasMember(member)) {
+                    network.registerPeer(member.id(), member.peerAddress());
+                }
+            }
+        }
+        publishRemovedNodes(newMap);
+        map.accessKeys().values().stream()
+                .filter(key -> !key.equals(newMap.accessKeys().get(key.id())))
+                .forEach(key -> revocationListener.accept(key, version));
+        sections = MapSections.splitMap(encoded);
+        map = newMap;
+        mapListener.accept(newMap);
+        if (mayHaveUnfencedKey && !ClusterMapCodec.hasEarlierFormat(encoded)) {
+            mayHaveUnfencedKey = false;
+        }
+        files.saveMap(encoded);
+    }
+
+    private void publishRemovedNodes(ClusterMap newMap) {
+        network.setRemovedPeers(newMap.topology().getNodes().stream()
+                .filter(node -> node.state() == NodeEntry.State.REMOVED)
+                .map(NodeEntry::getId)
+                .collect(Collectors.toUnmodifiableSet()));
+    }
+}

@@ -1,0 +1,148 @@
+package wold.metadata;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
+import wold.item.Digest;
+import wold.runtime.Disk;
+import wold.runtime.StorageException;
+
+/**
+ * The node's copy of the map on its disk, so that it can restart while the metadata group is down. Two files are
+ * written alternately, so a crash during a write leaves the previous map. Peers replace a copy that is lost.
+ */
+public final class MapFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MapFiles.class);
+    private static final String NAME_PREFIX = "cluster-map-";
+
+    /** The first byte of a file with a checksum. A file of release 0.1.0 starts with the map's length, which is positive. */
+    private static final int CHECKSUM_MARKER = 0;
+
+    private final Disk disk;
+    private final Executor executor;
+    private final AtomicReference<byte @Nullable []> unsavedMap = new AtomicReference<>();
+    private final AtomicReference<byte @Nullable []> failedMap = new AtomicReference<>();
+    private boolean isFailing;
+    private int nextFileIndex;
+
+    private record StoredMap(ClusterMap map, byte[] encoded) {}
+
+    /** {@code executor} runs one task at a time, beside the loops. */
+    public MapFiles(Disk disk, Executor executor) {
+        this.disk = disk;
+        this.executor = executor;
+    }
+
+    /** Returns the encoding of the newest intact map, or of {@code bootstrapMap}. Blocks. */
+    byte[] loadMap(ClusterMap bootstrapMap) {
+        byte[] newestEncoded = null;
+        ClusterMap newest = bootstrapMap;
+        for (int fileIndex = 0; fileIndex < 2; fileIndex++) {
+            StoredMap stored = readFile(NAME_PREFIX + fileIndex);
+            if (stored == null) {
+                continue;
+            }
+            ClusterMap map = stored.map();
+            if (map.clusterId() != bootstrapMap.clusterId()) {
+                throw new IllegalArgumentException("the data directory belongs to a cluster with other founders, "
+                        + "shard count or replica count; these cannot change after the cluster is created");
+            }
+            if (map.version() > newest.version()) {
+                newest = map;
+                newestEncoded = stored.encoded();
+                nextFileIndex = 1 - fileIndex;
+            }
+        }
+        for (AccessKey configured : bootstrapMap.accessKeys().values()) {
+            if (!newest.accessKeys()
+                    .getOrDefault(configured.id(), configured)
+                    .secret()
+                    .equals(configured.secret())) {
+                throw new IllegalArgumentException(
+                        "secret_access_key is not the secret of access_key_id=" + configured.id()
+                                + ". Restore it, and replace the key with `wold key add` and `wold key revoke`");
+            }
+        }
+        return newestEncoded == null ? ClusterMapCodec.encode(bootstrapMap) : newestEncoded;
+    }
+
+    /** Starts to store a map. It replaces one that still waits. */
+    void saveMap(byte[] encoded) {
+        if (unsavedMap.getAndSet(encoded) == null) {
+            executor.execute(this::writeFile);
+        }
+    }
+
+    /** Writes the map again if its last write failed. */
+    void retrySave() {
+        if (failedMap.get() != null && unsavedMap.get() == null) {
+            executor.execute(this::writeFile);
+        }
+    }
+
+    private @Nullable StoredMap readFile(String name) {
+        if (!disk.listFiles().contains(name)) {
+            return null;
+        }
+        try (Disk.File file = disk.openFile(name)) {
+            byte[] content = new byte[Math.toIntExact(file.getSize())];
+            file.read(ByteBuffer.wrap(content), 0);
+            byte[] encoded = extractMap(content);
+            return new StoredMap(ClusterMapCodec.decode(encoded), encoded);
+        } catch (DecodingException | StorageException e) {
+            if (e instanceof StorageException failure && failure.getKind() != StorageException.Kind.CORRUPT) {
+                // The file may be intact, and the other one may still have a revoked key.
+                throw failure;
+            }
+            LOGGER.warn("ignoring damaged file={}: {}", name, e.getMessage());
+            return null;
+        }
+    }
+
+    /** A torn write can leave intact sections of two versions, so their own checksums do not suffice. */
+    private static byte[] extractMap(byte[] content) {
+        var reader = new ByteReader(content);
+        if (reader.readByte() != CHECKSUM_MARKER) {
+            return new ByteReader(content).readBytes();
+        }
+        byte[] encoded = reader.readBytes();
+        if (reader.readLong() != computeChecksum(encoded)) {
+            throw new DecodingException("checksum mismatch in the cluster map of byteCount=" + encoded.length);
+        }
+        return encoded;
+    }
+
+    private static long computeChecksum(byte[] encoded) {
+        return Digest.compute(encoded, 0, encoded.length).high();
+    }
+
+    private void writeFile() {
+        byte[] retriedMap = failedMap.getAndSet(null);
+        byte[] newMap = unsavedMap.getAndSet(null);
+        byte[] encoded = newMap == null ? retriedMap : newMap;
+        if (encoded == null) {
+            return;
+        }
+        String name = NAME_PREFIX + nextFileIndex;
+        ByteWriter content =
+                new ByteWriter(0).writeByte(CHECKSUM_MARKER).writeBytes(encoded).writeLong(computeChecksum(encoded));
+        try (Disk.File file = disk.openFile(name)) {
+            file.write(ByteBuffer.wrap(content.toByteArray()), 0);
+            file.sync();
+            nextFileIndex = 1 - nextFileIndex;
+            isFailing = false;
+        } catch (StorageException e) {
+            if (!isFailing) {
+                LOGGER.warn("cannot save the cluster map to file={}: {}", name, e.getMessage());
+            }
+            isFailing = true;
+            failedMap.set(encoded);
+        }
+    }
+}

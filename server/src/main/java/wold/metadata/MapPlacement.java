@@ -1,0 +1,64 @@
+package wold.metadata;
+
+import wold.raft.ShardPlacement;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+
+/** Answers Raft's placement questions from the node's cached map. */
+public final class MapPlacement implements ShardPlacement {
+    private final MapCache cache;
+
+    public MapPlacement(MapCache cache) {
+        this.cache = cache;
+    }
+
+    @Override
+    public int[] getInitialVoters(int shard) {
+        return cache.getBootstrapMap().topology().getReplicas(shard);
+    }
+
+    @Override
+    public int getSite(int nodeId) {
+        Topology topology = cache.getMap().topology();
+        NodeEntry node = topology.getNode(nodeId);
+        return node == null ? UNKNOWN_SITE : topology.getSites().indexOf(node.getSite());
+    }
+
+    @Override
+    public boolean isRemoved(int nodeId) {
+        return cache.getMap().topology().hasState(nodeId, NodeEntry.State.REMOVED);
+    }
+
+    @Override
+    public long getVersion() {
+        return cache.getMap().version();
+    }
+
+    @Override
+    public int[] getDesiredVoters(int shard) {
+        return cache.getMap().topology().getReplicas(shard);
+    }
+
+    /** An order for a data shard is checked against a strong read of the map instead. */
+    @Override
+    public int[] getRevocationWitnessIds(int shard) {
+        Topology topology = cache.getMap().topology();
+        return shard != topology.getShardCount()
+                ? new int[0]
+                : topology.getNodes().stream()
+                        .filter(node -> node.state() != NodeEntry.State.REMOVED
+                                && !node.member().gatewayOnly())
+                        .mapToInt(NodeEntry::getId)
+                        .toArray();
+    }
+
+    @Override
+    public int getLeaderRank(int shard, int nodeId) {
+        return cache.getMap().topology().getCandidateRank(shard, nodeId);
+    }
+
+    @Override
+    public boolean isShed(int shard) {
+        return cache.getMap().topology().getLeaderPlacement().shedShards().get(shard);
+    }
+}

@@ -1,0 +1,23 @@
+package wold.metadata;
+
+/**
+ * The result of a read or a change of the cluster map. Except after UNAVAILABLE, the node's cache holds the map from
+ * which the result was computed.
+ */
+public enum MapStatus {
+    OK,
+    ALREADY_EXISTS,
+    NOT_FOUND,
+    /** The table has deletion protection, or the key is the last one with admin rights. */
+    PROTECTED,
+    /** A restored table could apply the resend of a plain write to a deleted table that has no tombstone. */
+    UNRECORDED_DELETION,
+    /** Another table, key or node would exceed the size limit of the cluster map. */
+    LIMIT_EXCEEDED,
+    /** The map that would have been changed does not have the requester's access key. */
+    UNAUTHORIZED,
+    /** The change was skipped, because another attempt of the requester's call has been executed. */
+    REPEATED,
+    /** The metadata group did not answer; a change may or may not apply. */
+    UNAVAILABLE
+}

@@ -1,0 +1,14 @@
+package wold.metadata;
+
+/**
+ * The origin of a client's change of the cluster map.
+ *
+ * @param arrivalMillis the request's stamp in cluster time
+ * @param signedSeconds the date of its signature, by the client's clock
+ * @param callId equal for all attempts of one call, or {@link #NO_CALL_ID} without an invocation id
+ * @param isFirstAttempt whether the client declares that it is no retry
+ */
+public record Requester(
+        AccessKey accessKey, long arrivalMillis, long signedSeconds, long callId, boolean isFirstAttempt) {
+    public static final long NO_CALL_ID = 0;
+}

@@ -1,0 +1,165 @@
+package wold.node.admin;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import wold.catalog.Catalog;
+import wold.gateway.GatewayExtensions;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Failures;
+import wold.gateway.http.Response;
+import wold.metadata.MapStatus;
+import wold.metadata.Requester;
+import wold.node.Node;
+import wold.node.NodeLoop;
+import wold.node.backup.SnapshotApi;
+import wold.node.monitoring.ClusterReport;
+import wold.node.monitoring.Metrics;
+import wold.node.monitoring.NodeReport;
+import wold.node.monitoring.ProcessStatus;
+import wold.node.recovery.ReplicaInventory;
+import wold.placement.Membership;
+import wold.routing.Member;
+
+/** What a node offers to operators on its client port: three unsigned pages, and signed operations. */
+public final class OperatorApi {
+    /** Names members as the rest of the API does. */
+    public static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.UPPER_CAMEL_CASE)
+            .build();
+
+    private static final String TEXT = "text/plain; charset=utf-8";
+    /** Bounds the work that unsigned requests can cause on the loops. */
+    private static final long SNAPSHOT_MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final Supplier<ProcessStatus> collector;
+    /** The gateways' limits on waiting requests bound its queue. */
+    private final Executor executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("monitoring").daemon().factory());
+
+    private @Nullable ProcessStatus snapshot;
+    private long snapshotNanos;
+
+    /** {@code collector} may block; it is called on a thread of this class. */
+    public OperatorApi(Supplier<ProcessStatus> collector) {
+        this.collector = collector;
+    }
+
+    public GatewayExtensions createExtensions(Node node, NodeLoop loop) {
+        var snapshotOperations = new SnapshotApi(
+                        loop.getTransactions().getSnapshots(),
+                        loop.getCatalog(),
+                        loop.getLoadControl().getPolicy())
+                .createOperations();
+        var readOperations = new HashMap<String, GatewayExtensions.AdminOperation>();
+        readOperations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
+        readOperations.put(
+                "DescribeCluster",
+                (_, callback) -> renderJson(
+                        current ->
+                                ClusterReport.createFrom(current.status().map().topology()),
+                        callback));
+        readOperations.put(
+                "DescribeReplicas",
+                (_, callback) -> renderJson(
+                        current -> ReplicaInventory.createFrom(current.status(), node.getUptimeMillis()), callback));
+        return new GatewayExtensions(
+                Map.of(
+                        "/health", callback -> callback.accept(Response.createText(200, TEXT, "ok\n")),
+                        "/ready", callback -> renderSnapshot(OperatorApi::renderReadiness, callback),
+                        "/metrics", callback -> renderSnapshot(Metrics::renderMetrics, callback)),
+                Map.of(
+                        "FoundShards",
+                        _ -> new BootstrapShardsOperation(node),
+                        "ResetShards",
+                        requester -> new ResetShardsOperation(node, requester.accessKey()),
+                        "ScanAttempts",
+                        requester -> new ScanAttemptsOperation(
+                                node, requester.accessKey().dataRights()),
+                        "FenceShards",
+                        _ -> (_, callback) ->
+                                loop.getCatalog().refresh(status -> fenceShards(loop.getCatalog(), status, callback)),
+                        "ListCachedKeyIds",
+                        _ -> (_, callback) ->
+                                renderJson(_ -> node.getMap().accessKeys().keySet(), callback),
+                        "RemoveNode",
+                        requester -> (body, callback) -> removeNode(loop.getMembership(), requester, body, callback)),
+                readOperations,
+                snapshotOperations);
+    }
+
+    private void renderJson(Function<ProcessStatus, Object> createReport, Consumer<Response> callback) {
+        renderSnapshot(
+                current -> Response.createJson(200, MAPPER.writeValueAsBytes(createReport.apply(current))), callback);
+    }
+
+    private void renderSnapshot(Function<ProcessStatus, Response> render, Consumer<Response> callback) {
+        executor.execute(() -> callback.accept(render.apply(getSnapshot())));
+    }
+
+    private ProcessStatus getSnapshot() {
+        if (snapshot == null || System.nanoTime() - snapshotNanos > SNAPSHOT_MAX_AGE_NANOS) {
+            snapshot = collector.get();
+            snapshotNanos = System.nanoTime();
+        }
+        return snapshot;
+    }
+
+    private static Response renderReadiness(ProcessStatus current) {
+        String reason = current.findUnreadyReason();
+        return reason == null
+                ? Response.createText(200, TEXT, "ready\n")
+                : Response.createText(503, TEXT, reason + "\n");
+    }
+
+    private static void fenceShards(Catalog catalog, MapStatus refreshStatus, Consumer<Response> callback) {
+        if (refreshStatus == MapStatus.OK) {
+            catalog.fenceShards(
+                    status -> callback.accept(status == MapStatus.OK ? Response.EMPTY_JSON : Failures.NOT_FENCED));
+        } else {
+            callback.accept(Failures.CATALOG_UNREADABLE);
+        }
+    }
+
+    private static void removeNode(
+            Membership membership, Requester requester, byte[] body, Consumer<Response> callback) {
+        String name;
+        Member member;
+        try {
+            JsonNode request = MAPPER.readTree(body);
+            name = request.path("Name").stringValue();
+            member = MAPPER.treeToValue(request.get("Member"), Member.class);
+        } catch (JacksonException exception) {
+            callback.accept(ApiError.VALIDATION.toResponse(
+                    "Expected a JSON object with the string Name, and optionally a valid Member"));
+            return;
+        }
+        membership.removeNode(
+                requester,
+                name,
+                member,
+                status -> callback.accept(
+                        switch (status) {
+                            case OK -> Response.EMPTY_JSON;
+                            case UNAUTHORIZED -> Failures.UNKNOWN_KEY;
+                            case REPEATED -> Failures.REPEATED_CALL;
+                            case NOT_FOUND ->
+                                ApiError.RESOURCE_NOT_FOUND.toResponse("The cluster has no node with that name");
+                            case PROTECTED ->
+                                ApiError.VALIDATION.toResponse(
+                                        "The node's site has no other active node to take its replicas; add one first");
+                            case UNAVAILABLE, ALREADY_EXISTS, LIMIT_EXCEEDED, UNRECORDED_DELETION ->
+                                ApiError.UNAVAILABLE.toResponse("The metadata group answered " + status);
+                        }));
+    }
+}

@@ -1,0 +1,84 @@
+package wold.node.admin;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import wold.gateway.GatewayExtensions;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Failures;
+import wold.gateway.http.Response;
+import wold.metadata.AccessKey;
+import wold.node.Node;
+import wold.node.recovery.ShardReset;
+import wold.placement.MapReset;
+import wold.raft.recovery.ResetOrder;
+import wold.raft.recovery.ResetResult;
+
+/** {@code ResetShards}, which {@code wold cluster recover} sends to every node. */
+public final class ResetShardsOperation implements GatewayExtensions.AdminOperation {
+    private static final Logger LOG = LoggerFactory.getLogger(ResetShardsOperation.class);
+
+    /** The request body. {@code mapReset} applies to an order of the metadata group. */
+    public record Request(List<ResetOrder> orders, @Nullable MapReset mapReset) {
+        public Request {
+            orders = List.copyOf(orders);
+        }
+    }
+
+    /** The caller repeats the request until {@code pendingCount} is 0. */
+    public record Reply(long pendingCount) {}
+
+    private final Node node;
+    private final AccessKey requesterKey;
+
+    ResetShardsOperation(Node node, AccessKey requesterKey) {
+        this.requesterKey = requesterKey;
+        this.node = node;
+    }
+
+    @Override
+    public void execute(byte[] jsonBody, Consumer<Response> callback) {
+        try {
+            Request request = OperatorApi.MAPPER.readValue(jsonBody, Request.class);
+            if (request == null) {
+                throw new IllegalArgumentException("expected a JSON object");
+            }
+            var reset = new ShardReset(requesterKey, Objects.requireNonNullElse(request.mapReset(), MapReset.DEFAULT));
+            var _ = node.resetShards(request.orders(), reset)
+                    .thenApply(ResetShardsOperation::createResponse)
+                    .exceptionally(failure -> createValidationError(Objects.requireNonNull(failure.getCause())))
+                    .thenAccept(callback);
+        } catch (JacksonException | IllegalArgumentException exception) {
+            callback.accept(createValidationError(exception));
+        }
+    }
+
+    private static Response createValidationError(Throwable cause) {
+        return ApiError.VALIDATION.toResponse("Invalid Orders: " + cause.getMessage());
+    }
+
+    private static Response createResponse(List<Map.Entry<Integer, ResetResult>> results) {
+        Map<ResetResult, Long> countsByResult =
+                results.stream().collect(Collectors.groupingBy(Map.Entry::getValue, Collectors.counting()));
+        LOG.warn("An operator accepted data loss for shardCount={}; results={}", results.size(), countsByResult);
+        for (var entry : results) {
+            if (entry.getValue() == ResetResult.KEY_REVOKED) {
+                return Failures.UNKNOWN_KEY;
+            }
+            if (entry.getValue().isRefusal()) {
+                ApiError error =
+                        entry.getValue() == ResetResult.MEMBER_UNREACHABLE ? ApiError.UNAVAILABLE : ApiError.VALIDATION;
+                return error.toResponse("Shard " + entry.getKey() + " is not reset: "
+                        + entry.getValue().getDescription());
+            }
+        }
+        var reply = new Reply(countsByResult.getOrDefault(ResetResult.PENDING, 0L));
+        return Response.createJson(200, OperatorApi.MAPPER.writeValueAsBytes(reply));
+    }
+}

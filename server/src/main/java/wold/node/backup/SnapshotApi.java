@@ -1,0 +1,258 @@
+package wold.node.backup;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import wold.catalog.Catalog;
+import wold.gateway.GatewayExtensions.AdminOperation;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Failures;
+import wold.gateway.api.JsonResponses;
+import wold.gateway.api.RequestDigests;
+import wold.gateway.http.Response;
+import wold.gateway.json.Json;
+import wold.gateway.json.JsonDocument;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.item.TableDefinition;
+import wold.item.ValidationException;
+import wold.load.AdmissionPolicy;
+import wold.load.Refusal;
+import wold.metadata.MapStatus;
+import wold.runtime.Invariants;
+import wold.runtime.KeyRange;
+import wold.transaction.backup.SnapshotClient;
+import wold.transaction.backup.SnapshotResult;
+import wold.transaction.backup.SnapshotResult.Failure;
+
+/** The snapshot operations on one loop. docs/backup.md describes their members. */
+public final class SnapshotApi {
+    public static final int MAX_LEASE_SECONDS = 3600;
+
+    private static final int MAX_PAGE_ROWS = 1024;
+
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.UPPER_CAMEL_CASE)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    private record CreateRequest(
+            @Nullable String clientRequestToken,
+            @Nullable Integer leaseSeconds,
+            @Nullable Boolean renewOnly) {}
+
+    private record ReadRequest(
+            @Nullable Integer epoch,
+            @Nullable String tableName,
+            @Nullable Integer shard,
+            byte @Nullable [] nextToken,
+            @Nullable Integer maxResponseBytes) {}
+
+    private record DescribeRequest(@Nullable String clientRequestToken) {}
+
+    private record ReleaseRequest(
+            @Nullable String clientRequestToken, @Nullable Integer shard) {}
+
+    private final SnapshotClient client;
+    private final Catalog catalog;
+    private final AdmissionPolicy policy;
+    private final RequestDigests digests = new RequestDigests();
+    private int runningReadCount;
+
+    public SnapshotApi(SnapshotClient client, Catalog catalog, AdmissionPolicy policy) {
+        this.policy = policy;
+        this.client = client;
+        this.catalog = catalog;
+    }
+
+    public Map<String, AdminOperation> createOperations() {
+        return Map.of(
+                "CreateSnapshot", createOperation(CreateRequest.class, this::createSnapshot),
+                "DescribeSnapshot", createOperation(DescribeRequest.class, this::describeSnapshot),
+                "ReadSnapshot", createOperation(ReadRequest.class, this::readSnapshot),
+                "ReleaseSnapshot", createOperation(ReleaseRequest.class, this::releaseSnapshot));
+    }
+
+    private static <T> AdminOperation createOperation(Class<T> requestType, BiConsumer<T, Consumer<Response>> handler) {
+        return (body, callback) -> {
+            try {
+                handler.accept(requireMember(MAPPER.readValue(body, requestType), "A JSON object"), callback);
+            } catch (JacksonException exception) {
+                callback.accept(ApiError.SERIALIZATION.toResponse(exception.getOriginalMessage()));
+            } catch (ValidationException exception) {
+                callback.accept(ApiError.VALIDATION.toResponse(exception.getMessage()));
+            }
+        };
+    }
+
+    private void createSnapshot(CreateRequest request, Consumer<Response> callback) {
+        Digest token = digestToken(request.clientRequestToken());
+        Consumer<SnapshotResult> onResult = result -> callback.accept(createResponse(result));
+        if (Objects.equals(request.renewOnly(), true)) {
+            client.renewLease(token, onResult);
+        } else {
+            client.createSnapshot(
+                    token, 1000 * requireRange(request.leaseSeconds(), "LeaseSeconds", 1, MAX_LEASE_SECONDS), onResult);
+        }
+    }
+
+    private void describeSnapshot(DescribeRequest request, Consumer<Response> callback) {
+        client.describeSnapshot(
+                digestToken(request.clientRequestToken()), result -> callback.accept(createResponse(result)));
+    }
+
+    private void releaseSnapshot(ReleaseRequest request, Consumer<Response> callback) {
+        client.releaseShards(
+                digestToken(request.clientRequestToken()),
+                request.shard() == null ? 0 : requireShard(request.shard()),
+                request.shard() == null ? client.getShardCount() : 1,
+                result -> callback.accept(createResponse(result)));
+    }
+
+    private void readSnapshot(ReadRequest request, Consumer<Response> callback) {
+        int epoch = requireRange(request.epoch(), "Epoch", 1, Integer.MAX_VALUE);
+        int shard = requireShard(request.shard());
+        String tableName = requireMember(request.tableName(), "TableName");
+        Integer maxBytes = request.maxResponseBytes() == null
+                ? null
+                : requireRange(request.maxResponseBytes(), "MaxResponseBytes", 1, Integer.MAX_VALUE);
+        Runnable read =
+                () -> readPage(epoch, catalog.getTable(tableName), shard, request.nextToken(), maxBytes, callback);
+        if (catalog.getTable(tableName) != null) {
+            read.run();
+            return;
+        }
+        catalog.refresh(status -> {
+            if (status == MapStatus.OK) {
+                read.run();
+            } else {
+                callback.accept(Failures.CATALOG_UNREADABLE);
+            }
+        });
+    }
+
+    private void readPage(
+            int epoch,
+            @Nullable TableDefinition table,
+            int shard,
+            byte @Nullable [] nextKey,
+            @Nullable Integer maxBytes,
+            Consumer<Response> callback) {
+        if (table == null) {
+            callback.accept(createResponse(Failure.TABLE_DELETED));
+            return;
+        }
+        var range = new KeyRange(
+                KeyLayout.createBound(table.id(), shard, client.getShardCount()),
+                KeyLayout.createBound(table.id(), shard + 1, client.getShardCount()));
+        if (nextKey != null && (nextKey.length < KeyLayout.PREFIX_BYTES || !range.contains(nextKey))) {
+            callback.accept(ApiError.VALIDATION.toResponse(
+                    "NextToken does not belong to TableName=" + table.name() + " and Shard=" + shard));
+            return;
+        }
+        Refusal refusal = policy.checkSnapshotRead(runningReadCount);
+        if (refusal != null) {
+            callback.accept(Failures.describeRefusal(refusal));
+        } else {
+            runningReadCount++;
+            client.readPage(
+                    epoch, nextKey == null ? range : new KeyRange(nextKey, range.end()), MAX_PAGE_ROWS, result -> {
+                        runningReadCount--;
+                        callback.accept(
+                                result instanceof SnapshotResult.Page page
+                                        ? createPageResponse(page, maxBytes)
+                                        : createResponse(result));
+                    });
+        }
+    }
+
+    private Response createResponse(SnapshotResult result) {
+        return switch (result) {
+            case SnapshotResult.Created created ->
+                JsonResponses.createResponse(
+                        200,
+                        Json.writeObject(json -> json.writeNumberProperty("Epoch", created.epoch())
+                                .writeNumberProperty("ShardCount", client.getShardCount())));
+            case SnapshotResult.Described described ->
+                JsonResponses.createResponse(
+                        200,
+                        Json.writeObject(json -> json.writeBooleanProperty("HasCut", described.hasCut())
+                                .writeBooleanProperty("IsReleased", described.isReleased())
+                                .writeNumberProperty("LeaseSeconds", described.leaseMillis() / 1000)
+                                .writeStringProperty("CutDigest", digestCuts(described.cutNonces()))));
+            case SnapshotResult.Released _ -> Response.EMPTY_JSON;
+            case Failure.UNAVAILABLE ->
+                ApiError.UNAVAILABLE.toResponse(
+                        "A shard did not answer, or this site's replica has not reached the snapshot");
+            case Failure.BUSY -> ApiError.RESOURCE_IN_USE.toResponse("Another snapshot is open");
+            case Failure.CLOSED ->
+                ApiError.RESOURCE_NOT_FOUND.toResponse("The snapshot was released, or its lease has ended");
+            case Failure.TABLE_DELETED -> ApiError.RESOURCE_NOT_FOUND.toResponse("The table does not exist");
+            case SnapshotResult.Page _, SnapshotResult.ShardStatus _, SnapshotResult.NotLeader _ ->
+                throw Invariants.createViolation("no call answers with result=%s", result);
+        };
+    }
+
+    private static Response createPageResponse(SnapshotResult.Page page, @Nullable Integer maxBytes) {
+        JsonDocument document = Json.writeObject(json -> writePage(json, page));
+        if (maxBytes != null) {
+            long byteCount = 0;
+            for (byte[] chunk : document) {
+                byteCount += chunk.length;
+                if (byteCount > maxBytes) {
+                    return ApiError.LIMIT_EXCEEDED.toResponse("The page exceeds MaxResponseBytes=" + maxBytes);
+                }
+            }
+        }
+        return JsonResponses.createResponse(200, document);
+    }
+
+    private static void writePage(JsonGenerator json, SnapshotResult.Page page) {
+        json.writeArrayPropertyStart("Items");
+        page.items().forEach(item -> Json.writeItem(json, item));
+        json.writeEndArray();
+        if (page.nextKey() != null) {
+            json.writeBinaryProperty("NextToken", page.nextKey());
+        }
+    }
+
+    private static String digestCuts(List<Long> cutNonces) {
+        return cutNonces.isEmpty()
+                ? ""
+                : UUID.nameUUIDFromBytes(cutNonces.toString().getBytes(StandardCharsets.UTF_8))
+                        .toString();
+    }
+
+    private Digest digestToken(@Nullable String token) {
+        return digests.digestToken(requireMember(token, "ClientRequestToken"));
+    }
+
+    private int requireShard(@Nullable Integer shard) {
+        return requireRange(shard, "Shard", 0, client.getShardCount() - 1);
+    }
+
+    private static int requireRange(@Nullable Integer member, String name, int minimum, int maximum) {
+        int value = requireMember(member, name);
+        if (value < minimum || value > maximum) {
+            throw new ValidationException("%s must be from %d to %d, got %d".formatted(name, minimum, maximum, value));
+        }
+        return value;
+    }
+
+    private static <T> T requireMember(@Nullable T value, String name) {
+        if (value == null) {
+            throw new ValidationException(name + " is required");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,98 @@
+package wold.node.recovery;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import wold.node.NodeStatus;
+import wold.raft.ReplicaStatus.WaitReason;
+import wold.routing.Member;
+import wold.routing.NodeEntry;
+import wold.routing.Topology;
+import wold.runtime.Generations;
+
+/**
+ * What one node contributes to a {@link ResetPlan}; the response of {@code DescribeReplicas}.
+ *
+ * @param votersByShard the desired voters in the node's cluster map
+ * @param holders the nodes of that map that can hold replicas
+ * @param removedIds the nodes that have left the cluster
+ */
+public record ReplicaInventory(
+        int nodeId,
+        long uptimeMillis,
+        long mapVersion,
+        List<List<Integer>> votersByShard,
+        List<Member> holders,
+        List<Integer> removedIds,
+        List<Replica> replicas) {
+    /** The components are those of {@code ReplicaStatus}. */
+    public record Replica(
+            int nodeId,
+            int shard,
+            long term,
+            long lastTerm,
+            long lastIndex,
+            boolean serving,
+            boolean incomplete,
+            WaitReason waitReason) {}
+
+    /** A map's version carries its generation as a term does. */
+    public long computeHighestGeneration() {
+        return Generations.getGeneration(
+                replicas.stream().mapToLong(Replica::term).reduce(mapVersion, Math::max));
+    }
+
+    /** Returns the nodes that lack a complete replica of a shard for which the newest map names them as voters. */
+    public static Set<Integer> findIncompleteVoterIds(List<ReplicaInventory> inventories) {
+        List<Set<Integer>> idsByShard =
+                Collections.max(inventories, Comparator.comparingLong(ReplicaInventory::mapVersion))
+                        .votersByShard()
+                        .stream()
+                        .<Set<Integer>>map(HashSet::new)
+                        .toList();
+        inventories.stream()
+                .flatMap(inventory -> inventory.replicas().stream())
+                .filter(replica -> !replica.incomplete() && replica.waitReason() == WaitReason.NONE)
+                .forEach(replica -> idsByShard.get(replica.shard()).remove(replica.nodeId()));
+        return idsByShard.stream().flatMap(Set::stream).collect(Collectors.toSet());
+    }
+
+    public static ReplicaInventory createFrom(NodeStatus status, long uptimeMillis) {
+        int nodeId = status.self().id();
+        Topology topology = status.map().topology();
+        return new ReplicaInventory(
+                nodeId,
+                uptimeMillis,
+                status.map().version(),
+                IntStream.rangeClosed(0, topology.getShardCount())
+                        .mapToObj(shard -> Arrays.stream(topology.getReplicas(shard))
+                                .boxed()
+                                .toList())
+                        .toList(),
+                topology.getNodes().stream()
+                        .filter(node -> node.state() != NodeEntry.State.REMOVED
+                                && !node.member().gatewayOnly())
+                        .map(NodeEntry::member)
+                        .toList(),
+                topology.getNodes().stream()
+                        .filter(node -> node.state() == NodeEntry.State.REMOVED)
+                        .map(NodeEntry::getId)
+                        .toList(),
+                status.replicas().stream()
+                        .map(replica -> new Replica(
+                                nodeId,
+                                replica.shard(),
+                                replica.term(),
+                                replica.lastTerm(),
+                                replica.lastIndex(),
+                                replica.isServing(),
+                                replica.isIncomplete(),
+                                replica.waitReason()))
+                        .toList());
+    }
+}

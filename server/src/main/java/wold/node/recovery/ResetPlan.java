@@ -1,0 +1,208 @@
+package wold.node.recovery;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import wold.metadata.TableDeletions;
+import wold.node.recovery.ReplicaInventory.Replica;
+import wold.placement.MapReset;
+import wold.raft.ReplicaStatus.WaitReason;
+import wold.raft.recovery.ResetOrder;
+import wold.routing.Member;
+import wold.runtime.Generations;
+
+/**
+ * The shards that cannot serve without a possible loss of commits, and how to restart each from its longest log.
+ *
+ * @param emptyShards the shards of {@code orders} of which no entry survives
+ * @param sourceReplicas the replicas with the longest logs, by shard
+ * @param erasedReplicas the replicas with entries that {@code orders} erase
+ * @param missingNodeIds the nodes that gave no inventory or are still loading, if a shard does not serve. The plan is valid
+ *     only if there are none, because they may hold longer logs or continue to serve the old generation
+ * @param mapReset the corrections for the order of {@code metadataShard}, if there is one
+ * @param tokenWaitMillis the time until no resend can arrive of a token that the lost disks have recorded
+ */
+public record ResetPlan(
+        List<ResetOrder> orders,
+        List<Integer> emptyShards,
+        Map<Integer, Replica> sourceReplicas,
+        List<Replica> erasedReplicas,
+        Set<Integer> missingNodeIds,
+        int metadataShard,
+        MapReset mapReset,
+        long tokenWaitMillis) {
+    static final Comparator<Replica> LOG_ORDER =
+            Comparator.comparingLong(Replica::lastTerm).thenComparingLong(Replica::lastIndex);
+
+    /**
+     * Every node must answer, because the map names where replicas should be, and they may be anywhere else.
+     *
+     * @param inventories not empty
+     * @param deployed the nodes that can hold replicas according to the operator's files, which a lost map does not affect
+     * @param removedNames the nodes that have left the cluster according to those files
+     * @param usedGeneration the highest generation of an earlier plan, which no surviving disk need remember
+     */
+    public static ResetPlan createPlan(
+            List<ReplicaInventory> inventories, List<Member> deployed, List<String> removedNames, int usedGeneration) {
+        ReplicaInventory newest = Collections.max(inventories, Comparator.comparingLong(ReplicaInventory::mapVersion));
+        List<List<Integer>> votersByShard = newest.votersByShard();
+        MapReset mapReset = createMapReset(newest, deployed, removedNames);
+        Set<Integer> unansweredIds = Stream.concat(deployed.stream(), newest.holders().stream())
+                .filter(member -> !removedNames.contains(member.name()))
+                .map(Member::id)
+                .collect(Collectors.toCollection(TreeSet::new));
+        newest.removedIds().forEach(unansweredIds::remove);
+        inventories.forEach(inventory -> unansweredIds.remove(inventory.nodeId()));
+        int generation = Math.toIntExact(1
+                + inventories.stream()
+                        .mapToLong(ReplicaInventory::computeHighestGeneration)
+                        .reduce(usedGeneration, Math::max));
+        Map<Integer, List<Replica>> replicasByShard = inventories.stream()
+                .flatMap(inventory -> inventory.replicas().stream())
+                .collect(Collectors.groupingBy(Replica::shard));
+        var plan = new ResetPlan(
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new TreeMap<>(),
+                new ArrayList<>(),
+                new TreeSet<>(),
+                votersByShard.size() - 1,
+                mapReset,
+                computeTokenWaitMillis(inventories));
+        for (int shard = 0; shard < votersByShard.size(); shard++) {
+            plan.addShard(
+                    shard,
+                    mapReset.votersByShard().getOrDefault(shard, votersByShard.get(shard)),
+                    replicasByShard.getOrDefault(shard, List.of()),
+                    unansweredIds,
+                    generation);
+        }
+        return plan;
+    }
+
+    /** Returns the part of this plan that concerns {@code shards}. */
+    public ResetPlan selectShards(Set<Integer> shards) {
+        return new ResetPlan(
+                orders.stream().filter(order -> shards.contains(order.shard())).toList(),
+                emptyShards.stream().filter(shards::contains).toList(),
+                sourceReplicas.values().stream()
+                        .filter(replica -> shards.contains(replica.shard()))
+                        .collect(Collectors.toMap(Replica::shard, replica -> replica)),
+                erasedReplicas.stream()
+                        .filter(replica -> shards.contains(replica.shard()))
+                        .toList(),
+                missingNodeIds,
+                metadataShard,
+                mapReset,
+                tokenWaitMillis);
+    }
+
+    /** Returns whether it restarts a shard from an older log than {@code other} does. */
+    public boolean hasOlderSourceThan(ResetPlan other) {
+        return sourceReplicas.values().stream()
+                .anyMatch(source ->
+                        LOG_ORDER.compare(source, other.sourceReplicas.getOrDefault(source.shard(), source)) < 0);
+    }
+
+    /** A lost disk has recorded no outcome since the start of the process that runs in its place. */
+    private static long computeTokenWaitMillis(List<ReplicaInventory> inventories) {
+        long minUptimeMillis = inventories.stream()
+                .mapToLong(ReplicaInventory::uptimeMillis)
+                .min()
+                .orElseThrow();
+        return Math.max(0, TableDeletions.RESEND_WINDOW.toMillis() - minUptimeMillis);
+    }
+
+    private static MapReset createMapReset(ReplicaInventory newest, List<Member> deployed, List<String> removedNames) {
+        Set<Integer> knownIds = new TreeSet<>(newest.removedIds());
+        newest.holders().forEach(holder -> knownIds.add(holder.id()));
+        List<Member> added = deployed.stream()
+                .filter(member -> !knownIds.contains(member.id()))
+                .toList();
+        Map<Integer, List<Integer>> votersByShard = new TreeMap<>();
+        for (Member holder : newest.holders()) {
+            if (removedNames.contains(holder.name())) {
+                List<Integer> successorIds = Stream.concat(newest.holders().stream(), added.stream())
+                        .filter(member -> member.site().equals(holder.site()) && !removedNames.contains(member.name()))
+                        .map(Member::id)
+                        .toList();
+                replaceVoter(newest.votersByShard(), votersByShard, holder.id(), successorIds);
+            }
+        }
+        return new MapReset(newest.mapVersion(), List.of(), removedNames, added, votersByShard);
+    }
+
+    private static void replaceVoter(
+            List<List<Integer>> oldVotersByShard,
+            Map<Integer, List<Integer>> newVotersByShard,
+            int removedId,
+            List<Integer> successorIds) {
+        for (int shard = 0; shard < oldVotersByShard.size(); shard++) {
+            var voters = new ArrayList<>(newVotersByShard.getOrDefault(shard, oldVotersByShard.get(shard)));
+            if (voters.contains(removedId) && !voters.containsAll(successorIds)) {
+                List<Integer> freeIds =
+                        successorIds.stream().filter(id -> !voters.contains(id)).toList();
+                voters.set(voters.indexOf(removedId), freeIds.get(shard % freeIds.size()));
+                newVotersByShard.put(shard, voters);
+            }
+        }
+    }
+
+    private void addShard(
+            int shard, List<Integer> voters, List<Replica> replicas, Set<Integer> unansweredIds, int generation) {
+        boolean hasLostDisks = hasWaitReason(replicas, WaitReason.LOST_DISKS);
+        if (!hasLostDisks && replicas.stream().anyMatch(Replica::serving)) {
+            return;
+        }
+        missingNodeIds.addAll(unansweredIds);
+        replicas.stream()
+                .filter(replica -> replica.waitReason() == WaitReason.LOADING_STATE)
+                .forEach(replica -> missingNodeIds.add(replica.nodeId()));
+        // A node creates only its initial replicas on an empty disk, so a shard that has moved may have none that
+        // waits.
+        long completeCount = replicas.stream()
+                .filter(replica -> !replica.incomplete() && replica.waitReason() != WaitReason.OBSOLETE_DISK)
+                .count();
+        if (!hasLostDisks && 2 * completeCount > voters.size()) {
+            addInterruptedReset(shard, voters, replicas);
+            return;
+        }
+        Optional<Replica> source = replicas.stream().max(LOG_ORDER);
+        source.ifPresent(replica -> sourceReplicas.put(shard, replica));
+        int sourceId = source.map(Replica::nodeId).orElse(voters.getFirst());
+        orders.add(new ResetOrder(shard, generation, sourceId, voters));
+        replicas.stream()
+                .filter(replica -> replica.nodeId() != sourceId && replica.lastIndex() > 0)
+                .forEach(erasedReplicas::add);
+        if (replicas.stream().allMatch(replica -> replica.lastIndex() == 0)) {
+            emptyShards.add(shard);
+        }
+    }
+
+    /** Repeats the order of a generation without a first election, which needs every voter, if a voter is obsolete. */
+    private void addInterruptedReset(int shard, List<Integer> voters, List<Replica> replicas) {
+        Replica source = Collections.max(replicas, LOG_ORDER);
+        int generation = Math.toIntExact(Generations.getGeneration(source.lastTerm()));
+        List<Replica> earlierReplicas = replicas.stream()
+                .filter(replica ->
+                        replica.lastIndex() > 0 && Generations.isLaterGeneration(source.lastTerm(), replica.lastTerm()))
+                .toList();
+        if (source.lastTerm() == Generations.getFirstTerm(generation)
+                && earlierReplicas.stream().anyMatch(replica -> voters.contains(replica.nodeId()))) {
+            orders.add(new ResetOrder(shard, generation, source.nodeId(), voters));
+            erasedReplicas.addAll(earlierReplicas);
+        }
+    }
+
+    private static boolean hasWaitReason(List<Replica> replicas, WaitReason reason) {
+        return replicas.stream().anyMatch(replica -> replica.waitReason() == reason);
+    }
+}

@@ -1,0 +1,91 @@
+package wold.node.recovery;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import wold.codec.ByteWriter;
+import wold.item.TableDefinition;
+import wold.ledger.RecordOrigin;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.MetadataClient;
+import wold.placement.MapReset;
+import wold.raft.RaftHost;
+import wold.raft.recovery.ResetOrder;
+import wold.raft.recovery.ResetResult;
+import wold.runtime.Generations;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.SnapshotState;
+
+/** Authorizes {@link ResetOrder}s, and creates the entries with which each new generation starts. */
+public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
+    /** Each generation has its own snapshot epochs and table ids, so that no request for a lost one reaches another. */
+    private static final int IDS_PER_GENERATION = RecordOrigin.IDS_PER_GENERATION;
+
+    /** Throws {@link IllegalArgumentException} unless every node of {@code orders} exists after the reset. */
+    public void checkNodes(List<ResetOrder> orders, ClusterMap map) {
+        ClusterMap newMap = orders.stream().anyMatch(order -> isMetadataOrder(order, map))
+                ? mapReset.applyTo(map, requesterKey.id())
+                : map;
+        for (ResetOrder order : orders) {
+            for (int nodeId : Stream.concat(Stream.of(order.sourceId()), order.voters().stream())
+                    .toList()) {
+                if (newMap.topology().getNode(nodeId) == null) {
+                    throw new IllegalArgumentException("nodeId=" + nodeId + " is not in this node's cluster map");
+                }
+            }
+        }
+    }
+
+    public ResetResult applyOrder(RaftHost raft, ResetOrder order, ClusterMap map, long clusterMillis) {
+        if (!map.accessKeys().containsValue(requesterKey)) {
+            return ResetResult.KEY_REVOKED;
+        }
+        if (!isMetadataOrder(order, map)) {
+            var snapshot = new SnapshotState(
+                    SnapshotState.INITIAL.token(),
+                    order.generation() * IDS_PER_GENERATION,
+                    SnapshotState.Phase.RELEASED,
+                    0,
+                    0);
+            return raft.resetShard(
+                    order,
+                    List.of(requesterKey.computeRevocationHash()),
+                    Set.of(),
+                    List.of(
+                            encodeCommand(new Command.FenceMap(map.version())),
+                            encodeCommand(new Command.SetSnapshot(snapshot))));
+        }
+        // This version supersedes every lost one that a cache or an older disk still holds.
+        ClusterMap newMap = mapReset.applyTo(map, requesterKey.id())
+                .withVersion(Generations.getFirstTerm(order.generation()))
+                .withTableDeletions(map.tableDeletions().withRecoveryGap(clusterMillis))
+                .withMinNextTableId(order.generation() * IDS_PER_GENERATION);
+        // After a restart of all nodes, cluster time continues from a replica that can be older than the cached map.
+        for (TableDefinition table : newMap.tables().values()) {
+            if (table.history().activationMillis() > clusterMillis) {
+                newMap = newMap.withTable(table.withHistory(table.history().withActivationMillis(clusterMillis)));
+            }
+        }
+        byte[] changes = ItemChange.encodeAll(List.of(MetadataClient.createReplacement(newMap)), new ByteWriter(0));
+        return raft.resetShard(
+                order,
+                newMap.accessKeys().values().stream()
+                        .map(AccessKey::computeRevocationHash)
+                        .toList(),
+                mapReset.findRemovedIds(map.topology()),
+                List.of(encodeCommand(new Command.Write(changes))));
+    }
+
+    private static boolean isMetadataOrder(ResetOrder order, ClusterMap map) {
+        return order.shard() == map.topology().getShardCount();
+    }
+
+    private static byte[] encodeCommand(Command command) {
+        var writer = new ByteWriter(0);
+        CommandCodec.writeCommand(writer, command);
+        return writer.toByteArray();
+    }
+}

@@ -1,8 +1,0 @@
-package wold.runtime;
-
-/** Bytes do not follow the expected format. */
-public final class DecodingException extends RuntimeException {
-    public DecodingException(String message) {
-        super(message);
-    }
-}

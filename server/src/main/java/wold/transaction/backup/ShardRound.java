@@ -1,0 +1,89 @@
+package wold.transaction.backup;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import wold.runtime.PeerStatus;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.SnapshotState;
+
+/** Repeats one request at the leader of each shard in a range, until every answer is final or one shard times out. */
+final class ShardRound {
+    private static final int MAX_CONCURRENT_SHARDS = 1024;
+    private static final int RETRY_DELAY_MILLIS = 50;
+
+    /** Long enough for a failover and the recovery of the attempts that it interrupted. */
+    private static final int SHARD_TIMEOUT_MILLIS = 4_000;
+
+    private final LoopServices services;
+    private final SnapshotTransport transport;
+    private final SnapshotRequest.LeaderRequest request;
+    private final Predicate<SnapshotState> isFinal;
+    private final Consumer<Optional<List<SnapshotState>>> callback;
+    private final Map<Integer, SnapshotState> states = new TreeMap<>();
+    private int nextShard;
+    private int endShard;
+    private int runningCount;
+    private boolean timedOut;
+
+    /** {@code callback} gets every shard's final state, in shard order, or nothing after a timeout. */
+    ShardRound(
+            LoopServices services,
+            SnapshotTransport transport,
+            SnapshotRequest.LeaderRequest request,
+            Predicate<SnapshotState> isFinal,
+            Consumer<Optional<List<SnapshotState>>> callback) {
+        this.services = services;
+        this.transport = transport;
+        this.request = request;
+        this.isFinal = isFinal;
+        this.callback = callback;
+    }
+
+    void startRound(int firstShard, int shardCount) {
+        nextShard = firstShard;
+        endShard = firstShard + shardCount;
+        startShards();
+    }
+
+    /** Continues after a timeout, so that one unavailable shard does not end the leases of the others. */
+    private void startShards() {
+        while (nextShard < endShard && runningCount < MAX_CONCURRENT_SHARDS) {
+            runningCount++;
+            sendRequest(nextShard++, services.timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
+        }
+        if (runningCount == 0) {
+            callback.accept(timedOut ? Optional.empty() : Optional.of(List.copyOf(states.values())));
+        }
+    }
+
+    private void sendRequest(int shard, long deadlineMillis) {
+        int nodeId = services.router.getTarget(shard);
+        transport.sendRequest(nodeId, shard, request, SHARD_TIMEOUT_MILLIS / 4, result -> {
+            updateRoute(shard, nodeId, result);
+            if (result instanceof SnapshotResult.ShardStatus(SnapshotState state) && isFinal.test(state)) {
+                states.put(shard, state);
+            } else if (services.timers.getNowMillis() < deadlineMillis) {
+                services.timers.scheduleTask(RETRY_DELAY_MILLIS, () -> sendRequest(shard, deadlineMillis));
+                return;
+            } else {
+                timedOut = true;
+            }
+            runningCount--;
+            startShards();
+        });
+    }
+
+    private void updateRoute(int shard, int nodeId, SnapshotResult result) {
+        if (result instanceof SnapshotResult.ShardStatus) {
+            services.router.recordLeader(shard, nodeId);
+        } else if (result instanceof SnapshotResult.NotLeader(int leaderId) && leaderId != nodeId) {
+            services.router.recordRedirect(shard, nodeId, leaderId);
+        } else if (result == SnapshotResult.Failure.UNAVAILABLE && nodeId != PeerStatus.NO_NODE) {
+            services.router.recordTimeout(shard, nodeId);
+        }
+    }
+}

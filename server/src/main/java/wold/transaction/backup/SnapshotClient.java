@@ -1,0 +1,202 @@
+package wold.transaction.backup;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import wold.item.Digest;
+import wold.item.KeyLayout;
+import wold.runtime.KeyRange;
+import wold.transaction.backup.SnapshotResult.Failure;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.SnapshotState;
+import wold.transaction.protocol.SnapshotState.Phase;
+
+/**
+ * Consistent snapshots of all data shards, as one loop of any node sees them. It keeps no state between calls, so each
+ * call can be repeated at another node. Only that loop calls it, and callbacks run later on that loop.
+ */
+public final class SnapshotClient {
+    private record Step(SnapshotState target, int firstShard, int shardCount) {}
+
+    private final LoopServices services;
+    private final SnapshotTransport transport;
+
+    SnapshotClient(LoopServices services, SnapshotTransport transport) {
+        this.services = services;
+        this.transport = transport;
+    }
+
+    public int getShardCount() {
+        return services.router.getShardCount();
+    }
+
+    /** Creates the snapshot of {@code token}, or completes it, and renews its lease. Answers Created or a Failure. */
+    public void createSnapshot(Digest token, int leaseMillis, Consumer<SnapshotResult> callback) {
+        createSnapshot(token, leaseMillis, new SnapshotRequest.Renew(token), 0, callback);
+    }
+
+    /** {@code closedEpoch} was closed on some shard before this call. */
+    private void createSnapshot(
+            Digest token,
+            int leaseMillis,
+            SnapshotRequest.LeaderRequest stateRequest,
+            int closedEpoch,
+            Consumer<SnapshotResult> callback) {
+        callAllShards(stateRequest, callback, states -> {
+            SnapshotState latest = Collections.max(states, Comparator.comparingInt(SnapshotState::epoch));
+            List<SnapshotState> openStates =
+                    states.stream().filter(SnapshotState::isOpen).toList();
+            if (openStates.stream().anyMatch(state -> state.token().equals(token) && state.epoch() < latest.epoch())) {
+                // A later snapshot has taken a shard, so this one cannot complete, and must not block that one.
+                releaseShards(token, 0, getShardCount(), _ -> callback.accept(Failure.BUSY));
+            } else if (openStates.stream().anyMatch(state -> !state.token().equals(token))) {
+                callback.accept(Failure.BUSY);
+            } else if (!latest.token().equals(token)
+                    && latest.epoch() > closedEpoch
+                    && states.stream().anyMatch(state -> state.epoch() < latest.epoch())) {
+                // A shard can have opened latest.epoch() after its answer. It then needs the other shards to report
+                // that epoch, which they stop when they open the next.
+                createSnapshot(token, leaseMillis, new SnapshotRequest.Describe(), latest.epoch(), callback);
+            } else {
+                int epoch = latest.token().equals(token) ? latest.epoch() : latest.epoch() + 1;
+                var target = new SnapshotState(token, epoch, Phase.OPEN, 0, leaseMillis);
+                advanceShards(target, listSteps(target, states).iterator(), states, callback);
+            }
+        });
+    }
+
+    /** Renews the lease, and neither opens nor cuts a shard. Answers Created or a Failure. */
+    public void renewLease(Digest token, Consumer<SnapshotResult> callback) {
+        callAllShards(
+                new SnapshotRequest.Renew(token),
+                callback,
+                states -> callback.accept(
+                        states.stream().allMatch(state -> hasCut(state, token) && state.phase() != Phase.ABORTED)
+                                ? new SnapshotResult.Created(states.getFirst().epoch())
+                                : Failure.CLOSED));
+    }
+
+    /** Answers Described or a Failure. */
+    public void describeSnapshot(Digest token, Consumer<SnapshotResult> callback) {
+        callAllShards(new SnapshotRequest.Describe(), callback, states -> {
+            List<SnapshotState> own =
+                    states.stream().filter(state -> state.token().equals(token)).toList();
+            List<Long> cutNonces = states.stream()
+                    .filter(state -> hasCut(state, token))
+                    .map(SnapshotState::nonce)
+                    .toList();
+            callback.accept(new SnapshotResult.Described(
+                    !cutNonces.isEmpty(),
+                    own.size() == states.size() && own.stream().allMatch(state -> state.phase() == Phase.RELEASED),
+                    own.stream().mapToInt(SnapshotState::leaseMillis).min().orElse(0),
+                    cutNonces.size() == states.size() ? cutNonces : List.of()));
+        });
+    }
+
+    /** Reads the first page of {@code range}, which lies in one table and shard. Answers Page or a Failure. */
+    public void readPage(int epoch, KeyRange range, int maxRows, Consumer<SnapshotResult> callback) {
+        int shard = KeyLayout.getShard(range.start(), getShardCount());
+        transport.sendRequest(
+                services.router.getSiteReplica(shard),
+                shard,
+                new SnapshotRequest.Read(epoch, range, maxRows),
+                services.settings.requestTimeoutMillis(),
+                result -> callback.accept(result instanceof SnapshotResult.NotLeader ? Failure.UNAVAILABLE : result));
+    }
+
+    /** Closes the snapshot on {@code shardCount} shards, which discard its before-images. Answers Released or a Failure. */
+    public void releaseShards(Digest token, int firstShard, int shardCount, Consumer<SnapshotResult> callback) {
+        new ShardRound(
+                        services,
+                        transport,
+                        new SnapshotRequest.Release(token),
+                        _ -> true,
+                        states -> callback.accept(
+                                states.isPresent() ? new SnapshotResult.Released() : Failure.UNAVAILABLE))
+                .startRound(firstShard, shardCount);
+    }
+
+    /**
+     * One shard opens first, so that it decides between two snapshots that are created at once. {@link CutBarrier} needs
+     * its shard to open last. No shard may cut its log before every shard has committed OPEN.
+     */
+    private List<Step> listSteps(SnapshotState target, List<SnapshotState> states) {
+        int firstOpenedShard = CutBarrier.LAST_OPENED_SHARD + 1;
+        int otherCount = getShardCount() - firstOpenedShard;
+        return Stream.of(
+                        new Step(target, firstOpenedShard, Math.min(1, otherCount)),
+                        new Step(target, firstOpenedShard + 1, otherCount - 1),
+                        new Step(target, CutBarrier.LAST_OPENED_SHARD, 1),
+                        new Step(target.withPhase(Phase.READABLE, 0), 0, getShardCount()))
+                .filter(step ->
+                        step.shardCount() > 0 && !states.stream().allMatch(state -> hasReached(state, step.target())))
+                .toList();
+    }
+
+    private void advanceShards(
+            SnapshotState target, Iterator<Step> steps, List<SnapshotState> states, Consumer<SnapshotResult> callback) {
+        Optional<Failure> failure = states.stream()
+                .flatMap(state -> findFailure(state, target).stream())
+                .findFirst();
+        if (failure.isPresent()) {
+            callback.accept(failure.get());
+        } else if (steps.hasNext()) {
+            Step step = steps.next();
+            if (step.target().phase() == Phase.READABLE) {
+                services.reachFaultPoint("snapshot.afterAllShardsOpened");
+            }
+            createRound(
+                            new SnapshotRequest.Advance(step.target()),
+                            state -> hasReached(state, step.target())
+                                    || findFailure(state, target).isPresent(),
+                            callback,
+                            newStates -> advanceShards(target, steps, newStates, callback))
+                    .startRound(step.firstShard(), step.shardCount());
+        } else {
+            callback.accept(new SnapshotResult.Created(target.epoch()));
+        }
+    }
+
+    private void callAllShards(
+            SnapshotRequest.LeaderRequest request,
+            Consumer<SnapshotResult> onFailure,
+            Consumer<List<SnapshotState>> onStates) {
+        createRound(request, _ -> true, onFailure, onStates).startRound(0, getShardCount());
+    }
+
+    private ShardRound createRound(
+            SnapshotRequest.LeaderRequest request,
+            Predicate<SnapshotState> isFinal,
+            Consumer<SnapshotResult> onFailure,
+            Consumer<List<SnapshotState>> onStates) {
+        return new ShardRound(
+                services,
+                transport,
+                request,
+                isFinal,
+                states -> states.ifPresentOrElse(onStates, () -> onFailure.accept(Failure.UNAVAILABLE)));
+    }
+
+    private static boolean hasCut(SnapshotState state, Digest token) {
+        return state.token().equals(token) && state.phase().hasReached(Phase.CUT);
+    }
+
+    private static boolean hasReached(SnapshotState state, SnapshotState target) {
+        return state.epoch() == target.epoch() && state.phase().hasReached(target.phase());
+    }
+
+    private static Optional<Failure> findFailure(SnapshotState state, SnapshotState target) {
+        if (state.epoch() == target.epoch() && state.token().equals(target.token())) {
+            return state.phase() == Phase.ABORTED ? Optional.of(Failure.CLOSED) : Optional.empty();
+        }
+        if (state.isOpen()) {
+            return Optional.of(Failure.BUSY);
+        }
+        return state.epoch() >= target.epoch() ? Optional.of(Failure.CLOSED) : Optional.empty();
+    }
+}

@@ -1,0 +1,94 @@
+package wold.transaction.backup;
+
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.runtime.MessageHandler;
+import wold.runtime.Outbox;
+import wold.runtime.PeerStatus;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.replica.ShardLeader;
+import wold.transaction.replica.ShardState;
+
+/** The snapshot protocol on one loop: it answers requests for the loop's replicas, and owns its gateway's client. */
+public final class SnapshotHost implements MessageHandler {
+    /** The message types from this one to the last of {@code wold.transaction} belong to this class. */
+    public static final int FIRST_MESSAGE_TYPE = SnapshotTransport.REQUEST_TYPE;
+
+    /** A replica of this loop. */
+    public interface LocalReplica {
+        ShardState getState();
+
+        /** Returns null unless this replica serves as the leader. */
+        @Nullable
+        ShardLeader getLeader();
+
+        /** Returns the node that leads in the current term, or {@code PeerStatus.NO_NODE}. */
+        int getLeaderId();
+
+        boolean isObsolete();
+    }
+
+    private final SnapshotTransport transport;
+    private final SnapshotClient client;
+    private final CutBarrier cutBarrier;
+    private final IntFunction<@Nullable LocalReplica> findReplica;
+
+    public SnapshotHost(LoopServices services, Outbox outbox, IntFunction<@Nullable LocalReplica> findReplica) {
+        this.findReplica = findReplica;
+        transport = new SnapshotTransport(services, outbox);
+        client = new SnapshotClient(services, transport);
+        cutBarrier = new CutBarrier(services, transport);
+    }
+
+    public SnapshotClient getClient() {
+        return client;
+    }
+
+    public CutBarrier getCutBarrier() {
+        return cutBarrier;
+    }
+
+    @Override
+    public void handleMessage(int senderId, int address, int type, ByteReader body) {
+        long requestId = body.readLong();
+        if (type == SnapshotTransport.REPLY_TYPE) {
+            transport.completeRequest(requestId, SnapshotCodec.readResult(body));
+            return;
+        }
+        int loopIndex = body.readVarint();
+        SnapshotRequest request = SnapshotCodec.readRequest(body);
+        Consumer<SnapshotResult> sendReply = result -> transport.sendReply(senderId, loopIndex, requestId, result);
+        LocalReplica replica = findReplica.apply(address);
+        if (replica == null || replica.isObsolete()) {
+            sendReply.accept(new SnapshotResult.NotLeader(PeerStatus.NO_NODE));
+            return;
+        }
+        switch (request) {
+            case SnapshotRequest.Read read -> new PageRead(replica.getState(), read, sendReply).scanItems();
+            case SnapshotRequest.LeaderRequest leaderRequest -> handleLeaderRequest(replica, leaderRequest, sendReply);
+        }
+    }
+
+    private static void handleLeaderRequest(
+            LocalReplica replica, SnapshotRequest.LeaderRequest request, Consumer<SnapshotResult> sendReply) {
+        ShardLeader leader = replica.getLeader();
+        if (leader == null) {
+            sendReply.accept(new SnapshotResult.NotLeader(replica.getLeaderId()));
+            return;
+        }
+        switch (request) {
+            case SnapshotRequest.Describe _ -> {}
+            case SnapshotRequest.Renew renew -> leader.snapshot.renewLease(renew.token());
+            case SnapshotRequest.Advance advance -> leader.snapshot.advancePhase(advance.target());
+            case SnapshotRequest.Release release -> leader.snapshot.releaseSnapshot(release.token());
+        }
+        var status = new SnapshotResult.ShardStatus(leader.snapshot.getState());
+        if (request instanceof SnapshotRequest.Describe) {
+            leader.awaitConfirmation(() -> sendReply.accept(status));
+        } else {
+            leader.awaitCommit(() -> sendReply.accept(status));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package wold.transaction.backup;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import wold.codec.ByteWriter;
+import wold.runtime.Outbox;
+import wold.runtime.PeerStatus;
+import wold.transaction.loop.LoopServices;
+
+/** One loop's snapshot requests and replies. Unlike other requests, these can address a follower, and are sent once. */
+final class SnapshotTransport {
+    static final int REQUEST_TYPE = 78;
+    static final int REPLY_TYPE = 79;
+
+    private final LoopServices services;
+    private final Outbox outbox;
+    private final Map<Long, Consumer<SnapshotResult>> callbackByRequestId = new HashMap<>();
+
+    SnapshotTransport(LoopServices services, Outbox outbox) {
+        this.services = services;
+        this.outbox = outbox;
+    }
+
+    /** Calls back exactly once, with UNAVAILABLE after {@code timeoutMillis}. {@code nodeId} may be NO_NODE. */
+    void sendRequest(
+            int nodeId, int shard, SnapshotRequest request, int timeoutMillis, Consumer<SnapshotResult> callback) {
+        // A reply meant for an earlier process of this node must match nothing.
+        long requestId = services.context.random().nextLong();
+        callbackByRequestId.put(requestId, callback);
+        if (nodeId != PeerStatus.NO_NODE) {
+            ByteWriter writer = outbox.beginMessage(nodeId, shard, REQUEST_TYPE);
+            SnapshotCodec.writeRequest(writer.writeLong(requestId).writeVarint(services.context.loopIndex()), request);
+            outbox.endMessage();
+        }
+        services.timers.scheduleTask(
+                nodeId == PeerStatus.NO_NODE ? 0 : timeoutMillis,
+                () -> completeRequest(requestId, SnapshotResult.Failure.UNAVAILABLE));
+    }
+
+    void sendReply(int nodeId, int loopIndex, long requestId, SnapshotResult result) {
+        SnapshotCodec.writeResult(
+                outbox.beginMessage(nodeId, loopIndex, REPLY_TYPE).writeLong(requestId), result);
+        outbox.endMessage();
+    }
+
+    void completeRequest(long requestId, SnapshotResult result) {
+        Consumer<SnapshotResult> callback = callbackByRequestId.remove(requestId);
+        if (callback != null) {
+            callback.accept(result);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package wold.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.runtime.Network;
+
+/** The connections that one loop uses for one kind of traffic. Only that loop calls it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is handled.
+final class ConnectionPool {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
+    /** With the user timeout, this replaces TCP's exponential backoff during a partition by fresh attempts. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 700;
+
+    private static final int TCP_USER_TIMEOUT_MILLIS = 2000;
+    private static final long RECONNECT_DELAY_MILLIS = 100;
+    private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
+    private static final WriteBufferWaterMark SEND_QUEUE_BYTES = new WriteBufferWaterMark(24 << 20, 32 << 20);
+
+    final TcpNetwork network;
+    final EventLoop eventLoop;
+    private final int poolIndex;
+    /** A closed connection stays here for the reconnect delay. */
+    private final Int2ObjectHashMap<PeerConnection> connectionByNodeId = new Int2ObjectHashMap<>();
+
+    /** The dials since the last handshake. */
+    private final Int2IntCounterMap attemptCountByNodeId = new Int2IntCounterMap(0);
+
+    private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+
+    ConnectionPool(TcpNetwork network, int poolIndex, EventLoop eventLoop) {
+        this.network = network;
+        this.poolIndex = poolIndex;
+        this.eventLoop = eventLoop;
+    }
+
+    void sendFrame(int nodeId, byte[] array, int length) {
+        if (network.isRemoved(nodeId)) {
+            return;
+        }
+        PeerConnection connection = connectionByNodeId.get(nodeId);
+        if (connection == null) {
+            connection = openConnection(nodeId);
+        }
+        if (connection == null || !connection.writeFrame(array, length)) {
+            network.droppedFrames.increment();
+        }
+    }
+
+    /** Takes a channel that this loop has registered, and the bytes that were read with its pool. */
+    void acceptConnection(Channel channel, ByteBuf firstBytes) {
+        TcpSettings.Tls tls = network.settings.tls();
+        if (tls != null) {
+            channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc(), network.handshakeExecutor));
+        }
+        PeerConnection.attachAccepted(this, channel);
+        channel.pipeline().fireChannelRead(firstBytes).fireChannelReadComplete();
+        channel.config().setAutoRead(true);
+    }
+
+    /**
+     * Sends over an accepted connection too, so that TCP acknowledgements travel with data. If both nodes dialed, both
+     * settle on the connection that the lower node id opened, and the other one closes when it is idle.
+     */
+    void adoptConnection(int nodeId, PeerConnection established) {
+        attemptCountByNodeId.remove(nodeId);
+        PeerConnection current = connectionByNodeId.get(nodeId);
+        boolean hasLowerId = network.settings.self().nodeId() < nodeId;
+        boolean isPreferred = established.isEstablishedByDialing()
+                ? hasLowerId
+                : !hasLowerId || current == null || !current.isEstablishedByDialing();
+        if (isPreferred) {
+            connectionByNodeId.put(nodeId, established);
+        }
+    }
+
+    void onConnectionClosed(int nodeId, PeerConnection connection, boolean failed) {
+        if (connectionByNodeId.get(nodeId) != connection) {
+            return;
+        }
+        eventLoop.schedule(() -> connectionByNodeId.remove(nodeId, connection), RECONNECT_DELAY_MILLIS, MILLISECONDS);
+        PeerIdentity peer = network.findIdentity(nodeId);
+        boolean isInOwnSite =
+                peer != null && peer.site().equals(network.settings.self().site());
+        boolean carriesProbes =
+                poolIndex == Network.PROBE_POOL || (poolIndex == Network.FIRST_LINK_POOL && isInOwnSite);
+        if (!failed || !carriesProbes) {
+            return;
+        }
+        InjectedConditions conditions = network.settings.conditions();
+        if (peer == null || !conditions.isPartitioned(network.settings.self(), peer)) {
+            long delayNanos = peer == null ? 0 : conditions.getDelayNanos(peer);
+            eventLoop.schedule(() -> network.getReceiver().onConnectionFailed(nodeId), delayNanos, NANOSECONDS);
+        }
+    }
+
+    /** Logs at a limited rate, because a misconfigured peer is dialed again and again. */
+    void logWarning(Object address, Throwable cause) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+            lastWarningNanos = nowNanos;
+            LOG.warn("peer connection with address={} failed: {}", address, cause.toString());
+        }
+    }
+
+    private @Nullable PeerConnection openConnection(int nodeId) {
+        HostAndPort address = network.findAddress(nodeId, attemptCountByNodeId.getAndIncrement(nodeId));
+        if (address == null) {
+            return null;
+        }
+        Channel channel = new EpollSocketChannel();
+        configureChannel(channel);
+        eventLoop.register(channel);
+        channel.write(Unpooled.wrappedBuffer(new byte[] {(byte) poolIndex}));
+        TcpSettings.Tls tls = network.settings.tls();
+        if (tls != null) {
+            channel.pipeline()
+                    .addLast(tls.getClientContext()
+                            .newHandler(channel.alloc(), address.host(), address.port(), network.handshakeExecutor));
+        }
+        PeerConnection connection = PeerConnection.attachDialed(this, channel, nodeId);
+        connectionByNodeId.put(nodeId, connection);
+        network.resolver
+                .resolveAddress(address)
+                .thenAcceptAsync(resolved -> connectChannel(channel, connection, resolved), eventLoop);
+        return connection;
+    }
+
+    private void connectChannel(Channel channel, PeerConnection connection, InetSocketAddress address) {
+        if (address.isUnresolved()) {
+            logWarning(address, new UnknownHostException(address.getHostString()));
+            channel.close();
+            return;
+        }
+        channel.connect(address).addListener(result -> {
+            if (result.isSuccess()) {
+                channel.flush();
+            } else if (result.cause() instanceof ConnectTimeoutException) {
+                connection.closeQuietly();
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    /** Leaves the socket buffers alone: setting a size turns off autotuning and is capped far below its limit. */
+    static void configureChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
+        channel.config()
+                .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS)
+                .setWriteBufferWaterMark(SEND_QUEUE_BYTES)
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(16));
+    }
+}

@@ -1,0 +1,90 @@
+package wold.simulation.workload;
+
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.SimulatedCluster.ANY_MACHINE;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.item.TableDefinition;
+import wold.simulation.ItemModel;
+import wold.simulation.RecordingClient;
+import wold.simulation.Scheduler;
+import wold.simulation.SimulatedCluster;
+import wold.simulation.SimulationFailure;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
+
+/**
+ * Plain writes that share their invocation id, item and payload, so that only their first attempts' nonces tell them
+ * apart. The history identifies a write by its payload, so these calls are checked here: each returns the number of
+ * writes of its item.
+ */
+final class CollidingCalls {
+    private static final int CALLS_PER_ITEM = 4;
+    private static final long MAX_SEND_DELAY_NANOS = 500 * MILLISECOND;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final ItemModel model = new ItemModel();
+    private boolean active = true;
+
+    CollidingCalls(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.scheduler = cluster.scheduler;
+    }
+
+    void startCalls() {
+        cluster.createTable("collisions", table -> writeItem(table, 0));
+    }
+
+    void stopCalls() {
+        active = false;
+    }
+
+    private void writeItem(TableDefinition table, int itemIndex) {
+        if (!active) {
+            return;
+        }
+        String key = model.addKey(table, "collision" + itemIndex, 0);
+        Operation operation = model.createOperation(1, Mutation.createAppend(key, 1, new Condition.Always()), true);
+        Set<Long> firstAttemptResults = new HashSet<>();
+        for (int nonce = 1; nonce <= CALLS_PER_ITEM; nonce++) {
+            sendAttempt(key, operation, nonce, firstAttemptResults);
+            if (scheduler.random.nextBoolean()) {
+                sendAttempt(key, operation, 0, new HashSet<>());
+            }
+        }
+        scheduler.scheduleTask(MAX_SEND_DELAY_NANOS, () -> writeItem(table, itemIndex + 1));
+    }
+
+    /** The write count that the attempt returns must not be in {@code otherResults}, and is added to it. */
+    private void sendAttempt(String key, Operation operation, int nonce, Set<Long> otherResults) {
+        var id = new WriteId(RecordingClient.computeDigest(key), nonce);
+        long deadlineNanos = scheduler.getNanos() + cluster.settings.getResendWindowNanos();
+        Consumer<Result> checkResult = result -> {
+            if (result instanceof Result.Written written) {
+                long writeCount = ItemModel.decodeItem(written.newItem()).balance();
+                scheduler.recordEvent("collision.write" + writeCount, key);
+                if (writeCount > CALLS_PER_ITEM) {
+                    throw new SimulationFailure("a call applied twice: key=" + key + " has writeCount=" + writeCount);
+                } else if (!otherResults.add(writeCount)) {
+                    throw new SimulationFailure("two first attempts of key=" + key + " got writeCount=" + writeCount);
+                }
+            } else if (result instanceof Result.Mismatch) {
+                throw new SimulationFailure("the call of key=" + key + " with nonce=" + nonce + " got a mismatch");
+            }
+        };
+        cluster.connectClient(scheduler.random.nextLong(MAX_SEND_DELAY_NANOS), ANY_MACHINE, loop -> {
+            if (active && scheduler.getNanos() < deadlineNanos) {
+                loop.<Result>startCall(
+                        answer -> loop.getDatabase().writeItem(id, operation, answer),
+                        new Result.Unknown(),
+                        checkResult);
+            }
+        });
+    }
+}

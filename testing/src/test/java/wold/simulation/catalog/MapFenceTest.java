@@ -1,0 +1,147 @@
+package wold.simulation.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import wold.item.TableDefinition;
+import wold.metadata.AccessKey;
+import wold.metadata.MapStatus;
+import wold.metadata.Requester;
+import wold.node.NodeLoop;
+import wold.simulation.Scenario;
+import wold.simulation.SimulatedMachine;
+import wold.transaction.protocol.Result;
+
+/** Requests that an older cluster map authorized, and changes of the map whose requester is revoked or stale. */
+class MapFenceTest {
+    private static final AccessKey KEY = new AccessKey("second", "secret", true, true);
+
+    private final Scenario scenario = new Scenario();
+
+    @Test
+    void refusesRequestsOfAnOlderMapAlsoAfterARestartOfAllNodes() {
+        String name = scenario.createKey(0);
+        List<byte[]> keys = List.of(
+                scenario.client.model.getEncodedKey(name), scenario.client.model.getEncodedKey(scenario.createKey(2)));
+        scenario.scheduler.runFor(SECOND);
+        long version = this.<Long>callLoop(SITE_A, (loop, answer) -> {
+            long fencedVersion = loop.getCatalog().getVersion();
+            loop.getCatalog().fenceShards(_ -> answer.accept(fencedVersion));
+        });
+        assertThat(version).isPositive();
+        scenario.scheduler.runFor(130 * SECOND);
+        scenario.cluster.machines.forEach(Scenario::killMachine);
+        scenario.cluster.machines.forEach(SimulatedMachine::startProcess);
+        scenario.scheduler.runFor(10 * SECOND);
+
+        assertThat(readItems(keys, () -> version - 1)).isInstanceOf(Result.Refused.class);
+        assertThat(readItems(keys.subList(0, 1), () -> version - 1)).isInstanceOf(Result.Refused.class);
+        var append = scenario.client.model.createOperation(1, Scenario.createAppend(name), false);
+        Result written = callLoop(
+                SITE_C,
+                (loop, answer) ->
+                        loop.getDatabase().bindMapVersion(() -> version - 1).writeItem(null, append, answer));
+        assertThat(written).isInstanceOf(Result.Refused.class);
+        scenario.assertApplied(name);
+
+        long updateNanos = scenario.scheduler.getNanos() + 200 * MILLISECOND;
+        assertThat(readItems(keys, () -> scenario.scheduler.getNanos() < updateNanos ? version - 1 : version))
+                .isInstanceOf(Result.Items.class);
+    }
+
+    @Test
+    void refusesChangesOfARevokedKey() {
+        Requester requester = createRequester();
+        this.<MapStatus>callLoop(SITE_A, (loop, answer) -> loop.getCatalog().revokeAccessKey(KEY.id(), answer));
+
+        MapStatus creation = callLoop(
+                SITE_C,
+                (loop, answer) -> loop.getCatalog()
+                        .bindRequester(requester)
+                        .addAccessKey(new AccessKey("third", "secret", true, true), answer));
+        MapStatus removal = callLoop(
+                SITE_C,
+                (loop, answer) -> loop.getMembership()
+                        .removeNode(
+                                requester,
+                                scenario.cluster
+                                        .listSite(SITE_B)
+                                        .getFirst()
+                                        .member
+                                        .name(),
+                                answer));
+
+        assertThat(List.of(creation, removal)).containsOnly(MapStatus.UNAUTHORIZED);
+    }
+
+    @Test
+    void refusesAChangeThatHasWaitedForOverFourSeconds() {
+        TableDefinition table = scenario.simulation.createTable("orders");
+        Requester requester = createRequester();
+        scenario.scheduler.runFor(4_500 * MILLISECOND);
+
+        MapStatus status = callLoop(
+                SITE_C,
+                (loop, answer) -> loop.getCatalog().bindRequester(requester).deleteTable(table, answer));
+
+        assertThat(status).isEqualTo(MapStatus.UNAVAILABLE);
+        assertTableExists(table);
+    }
+
+    @Test
+    void deletesNoNewerTableOfTheSameName() {
+        TableDefinition oldTable = scenario.simulation.createTable("orders");
+        this.<MapStatus>callLoop(SITE_A, (loop, answer) -> loop.getCatalog().deleteTable(oldTable, answer));
+        TableDefinition newTable = scenario.simulation.createTable("orders");
+
+        MapStatus status = callLoop(SITE_C, (loop, answer) -> loop.getCatalog().deleteTable(oldTable, answer));
+
+        assertThat(status).isEqualTo(MapStatus.NOT_FOUND);
+        assertTableExists(newTable);
+    }
+
+    private void assertTableExists(TableDefinition table) {
+        List<TableDefinition> tables = callLoop(
+                SITE_A,
+                (loop, answer) -> loop.getCatalog()
+                        .refresh(
+                                _ -> answer.accept(List.copyOf(loop.getCatalog().getTables()))));
+        assertThat(tables).contains(table);
+    }
+
+    private Requester createRequester() {
+        return callLoop(
+                SITE_C,
+                (loop, answer) -> loop.getCatalog()
+                        .addAccessKey(
+                                KEY,
+                                _ -> answer.accept(new Requester(
+                                        KEY,
+                                        loop.getTransactions().getClusterClock().getMillis(),
+                                        0,
+                                        Requester.NO_CALL_ID,
+                                        false))));
+    }
+
+    private Result readItems(List<byte[]> keys, LongSupplier mapVersion) {
+        return callLoop(
+                SITE_C,
+                (loop, answer) -> loop.getDatabase().bindMapVersion(mapVersion).readItems(keys, false, answer));
+    }
+
+    private <T> T callLoop(int site, BiConsumer<NodeLoop, Consumer<T>> call) {
+        return scenario.cluster.awaitResult(
+                () -> "no answer in site=" + site,
+                answer -> scenario.cluster.connectClient(
+                        0, Scenario.selectSite(site), loop -> call.accept(loop.getNodeLoop(), answer)));
+    }
+}

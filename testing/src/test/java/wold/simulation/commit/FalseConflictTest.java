@@ -1,0 +1,229 @@
+package wold.simulation.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.NEIGHBOR_SHARD;
+import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.simulation.RecordingClient.Write;
+import wold.simulation.Scenario;
+import wold.simulation.SimulatedMachine;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
+
+/** A request that overlaps no other client's write gets no conflict. */
+class FalseConflictTest {
+    private final Scenario scenario = new Scenario();
+    private final String key = scenario.createKey(REMOTE_SHARD);
+
+    @AfterEach
+    void auditCluster() {
+        scenario.finishScenario();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesWriteThatOvertakesThePreviousCommit(boolean isPlain) {
+        delayResolves(50);
+        writeInSequence(SITE_A, isPlain);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesWriteThatOvertakesTheAcknowledgementOfThePreviousVote(boolean isPlain) {
+        scenario.cluster.network.addFilter((_, receiver, type, _) ->
+                receiver.site == SITE_A && Scenario.isRaftMessage(type) ? 25 * MILLISECOND : MessageFilter.PASS);
+        writeInSequence(SITE_B, isPlain);
+    }
+
+    @Test
+    void commitsTokenWhoseFirstAttemptLostItsBeginAndLeftAMark() {
+        SimulatedMachine coordinator = scenario.getLeader(COORDINATOR_SHARD);
+        scenario.dropReplication(coordinator, COORDINATOR_SHARD);
+        scenario.scheduler.scheduleTask(2 * SECOND, scenario.dropMessages(Scenario.ORPHAN_QUERY));
+        Write write = scenario.createTransaction(key);
+        scenario.sendUntilFault(
+                SITE_B, write, "participant.afterVoteCommitted", _ -> Scenario.killMachine(coordinator));
+
+        scenario.commitWrite(SITE_B, write);
+        scenario.assertApplied(key, write);
+    }
+
+    @Test
+    void appliesWriteAfterThePreviousCommitWasLost() {
+        scenario.scheduler.scheduleTask(300 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
+        writeInSequence(SITE_A, true);
+    }
+
+    @Test
+    void appliesWriteOfAHotItemWhileOtherWritersHaveRetrySlots() {
+        delayResolves(150);
+        var isCommitted = new AtomicBoolean();
+        for (int count = 0; count < 8; count++) {
+            scenario.startWrite(
+                    SITE_A,
+                    scenario.createTransaction(key),
+                    result -> isCommitted.compareAndSet(false, result instanceof Result.Committed));
+        }
+        scenario.waitUntil("one write commits", isCommitted::get);
+
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
+    }
+
+    @Test
+    void appliesWriteThatOvertakesACommitFromAnotherSite() {
+        moveCoordinatorToSiteB();
+        delayResolves(150);
+
+        scenario.commitWrite(SITE_B, scenario.createTransaction(key));
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
+        assertThat(scenario.getLeader(REMOTE_SHARD).site).isEqualTo(SITE_A);
+    }
+
+    @Test
+    void appliesWriteAfterADelayedCopyOfThePreviousPrepare() {
+        scenario.scheduler.scheduleTask(100 * MILLISECOND, scenario.delayPreparesAndAnswers(1_400 * MILLISECOND));
+        Write first = scenario.createTransaction(key);
+        Write second = scenario.createPlainWrite(key);
+        scenario.commitWrite(SITE_A, first);
+        scenario.cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals("participant.afterVoteAppended"),
+                _ -> scenario.startWrite(SITE_A, second, _ -> {}));
+        scenario.scheduler.runFor(2 * SECOND);
+
+        scenario.assertApplied(key, first, second);
+    }
+
+    @Test
+    @ExpectedToFail("L25: only the failed coordinator knows whether it has reported the transaction")
+    void appliesWriteAfterTheCoordinatorFailedWithAnUndeliveredCommit() {
+        scenario.scheduler.scheduleTask(100 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
+        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+        Scenario.killMachine(scenario.getLeader(COORDINATOR_SHARD));
+
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 55, 300})
+    void rejectsWriterAtOnceWhileAnotherVoteIsMissing(int offsetMillis) {
+        scenario.dropReplication(scenario.getLeader(NEIGHBOR_SHARD), NEIGHBOR_SHARD);
+        scenario.startWrite(SITE_A, scenario.createTransaction(scenario.createKey(NEIGHBOR_SHARD), key), _ -> {});
+        scenario.scheduler.runFor(offsetMillis * MILLISECOND);
+
+        assertWritersAreCancelledWithin(55);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 100})
+    void reportsNoConflictWithAReportedTransactionBesideAPendingOne(int offsetMillis) {
+        String pendingKey = scenario.createKey(REMOTE_SHARD);
+        scenario.scheduler.scheduleTask(250 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
+        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+        scenario.dropReplication(scenario.getLeader(NEIGHBOR_SHARD), NEIGHBOR_SHARD);
+        scenario.startWrite(
+                SITE_A, scenario.createTransaction(scenario.createKey(NEIGHBOR_SHARD), pendingKey), _ -> {});
+        scenario.scheduler.runFor(offsetMillis * MILLISECOND);
+
+        Result result = scenario.sendOnce(SITE_A, scenario.createTransaction(key, pendingKey));
+
+        assertThat(((Result.Cancelled) result).reasons()).containsExactly(Reason.NONE, Reason.CONFLICT);
+    }
+
+    /** The query takes one round trip to the gateway, and the cancellation another. */
+    @Test
+    void rejectsWriterWhileTheGatewayCannotConfirmItsNotice() {
+        scenario.dropReplication(scenario.getLeader(NEIGHBOR_SHARD), NEIGHBOR_SHARD);
+        scenario.startWrite(SITE_B, scenario.createTransaction(scenario.createKey(NEIGHBOR_SHARD), key), _ -> {});
+        scenario.scheduler.runFor(100 * MILLISECOND);
+
+        assertWritersAreCancelledWithin(100);
+    }
+
+    @Test
+    void rejectsWriterAtOnceBeforeANoticeCanHaveArrived() {
+        assertWriterIsCancelledAfter(SITE_C, "coordinator.afterNotice", 21, SITE_A);
+    }
+
+    @Test
+    void rejectsWriterAtOnceBeforeTheVoteCanHaveReachedAnotherSite() {
+        moveCoordinatorToSiteB();
+        assertWriterIsCancelledAfter(SITE_B, "participant.afterVoteCommitted", 5, SITE_A);
+        assertThat(scenario.getLeader(REMOTE_SHARD).site).isEqualTo(SITE_A);
+    }
+
+    @Test
+    void rejectsWriterThatLeftItsSiteBeforeTheReply() {
+        assertWriterIsCancelledAfter(SITE_B, "coordinator.afterNotice", 5, SITE_C);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesWriteThatAnySiteSendsAtTheMomentOfTheReply(boolean isPlain) {
+        delayResolves(50);
+        for (int sitePair = 0; sitePair < 9; sitePair++) {
+            int nextSite = sitePair % 3;
+            Write nextWrite = isPlain ? scenario.createPlainWrite(key) : scenario.createTransaction(key);
+            var result = new AtomicReference<Result>();
+            scenario.startWrite(
+                    sitePair / 3,
+                    scenario.createTransaction(key),
+                    _ -> scenario.startWrite(nextSite, nextWrite, result::set));
+            scenario.waitUntil("the write is answered", () -> result.get() != null);
+            assertThat(result.get()).isInstanceOfAny(Result.Committed.class, Result.Written.class);
+        }
+    }
+
+    /** Sends a plain write {@code delayMillis} after a transaction from {@code site} has reached {@code faultPoint}. */
+    private void assertWriterIsCancelledAfter(int site, String faultPoint, int delayMillis, int writerSite) {
+        var result = new AtomicReference<Result>();
+        Runnable sendWrite = () -> scenario.startWrite(writerSite, scenario.createPlainWrite(key), result::set);
+        scenario.sendUntilFault(
+                site,
+                scenario.createTransaction(key),
+                faultPoint,
+                _ -> scenario.scheduler.scheduleTask(delayMillis * MILLISECOND, sendWrite));
+        scenario.waitUntil("the write is answered", () -> result.get() != null);
+        assertThat(result.get()).isInstanceOf(Result.Cancelled.class);
+    }
+
+    private void assertWritersAreCancelledWithin(int timeoutMillis) {
+        for (Write write : List.of(scenario.createTransaction(key), scenario.createPlainWrite(key))) {
+            long startNanos = scenario.scheduler.getNanos();
+            assertThat(scenario.sendOnce(SITE_A, write)).isInstanceOf(Result.Cancelled.class);
+            assertThat(scenario.scheduler.getNanos() - startNanos).isLessThan(timeoutMillis * MILLISECOND);
+        }
+    }
+
+    private void moveCoordinatorToSiteB() {
+        scenario.scheduler.runFor(3 * SECOND);
+        Scenario.killMachine(scenario.getLeader(COORDINATOR_SHARD));
+        scenario.commitWrite(SITE_B, scenario.createTransaction(scenario.createKey(REMOTE_SHARD)));
+    }
+
+    private void delayResolves(int delayMillis) {
+        scenario.cluster.network.addFilter(
+                (_, _, type, _) -> type == Scenario.RESOLVE ? delayMillis * MILLISECOND : MessageFilter.PASS);
+    }
+
+    private void writeInSequence(int site, boolean isPlain) {
+        for (int count = 0; count < 10; count++) {
+            scenario.commitWrite(site, scenario.createTransaction(key));
+            scenario.commitWrite(site, isPlain ? scenario.createPlainWrite(key) : scenario.createTransaction(key));
+        }
+    }
+}

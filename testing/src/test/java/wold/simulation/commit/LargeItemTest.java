@@ -1,0 +1,419 @@
+package wold.simulation.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.selectSite;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.expression.ExpressionCompiler;
+import wold.expression.WriteAction;
+import wold.item.ConflictMode;
+import wold.item.Digest;
+import wold.item.Items;
+import wold.item.KeyLayout;
+import wold.item.KeySchema;
+import wold.item.TableDefinition;
+import wold.load.AdmissionQueue;
+import wold.load.Refusal;
+import wold.runtime.KeyRange;
+import wold.simulation.Scenario;
+import wold.simulation.Scheduler;
+import wold.simulation.SimulatedNetwork;
+import wold.transaction.backup.SnapshotClient;
+import wold.transaction.backup.SnapshotResult;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionSettings;
+
+/** Size limits and memory budgets with items of 400,000 bytes, in a table outside the recorded history. */
+class LargeItemTest {
+    private static final int ITEM_BYTES = 400_000;
+    private static final int SHARD_COUNT = 3;
+    private static final long MAX_REQUEST_BYTES = TransactionSettings.DEFAULT.maxRequestBytes();
+
+    private final Scenario scenario = new Scenario();
+    private final ExpressionCompiler compiler = new ExpressionCompiler();
+    private KeySchema schema = createSchema(1000);
+    private long lastTokenIndex;
+
+    @AfterEach
+    void auditCluster() {
+        scenario.simulation.waitUntilQuiescent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void endsPageWithItemThatReachesOneMegabyteDirectlyAfterCommit(int shardCount) {
+        assertThat(commitTransaction(
+                        listIds(10, shardCount).stream().map(this::createPut).toList()))
+                .isInstanceOf(Result.Committed.class);
+        var range = new KeyRange(
+                KeyLayout.createBound(1000, 0, SHARD_COUNT), KeyLayout.createBound(1000, shardCount, SHARD_COUNT));
+
+        var page = (Result.Page) callDatabase((database, answer) -> database.readRange(range, false, 100, answer));
+
+        assertThat(page.rows().size()).isBetween(shardCount == 1 ? 3 : 1, 3);
+        assertThat(page.exhausted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void cancelsTransactionAboveFourMegabytesOfStoredItems(int shardCount) {
+        List<Integer> ids = putItems(11, shardCount);
+        List<Operation> updates = ids.stream().map(this::createIncrement).toList();
+
+        assertThat(commitTransaction(updates))
+                .isInstanceOfSatisfying(
+                        Result.Cancelled.class,
+                        cancelled -> assertThat(cancelled.reasons())
+                                .extracting(Reason::code)
+                                .containsOnly(
+                                        shardCount == 1
+                                                ? new Reason.Code[] {Reason.Code.INVALID}
+                                                : new Reason.Code[] {Reason.Code.INVALID, Reason.Code.NONE}));
+        scenario.simulation.waitUntilQuiescent();
+        assertThat(commitTransaction(updates.subList(0, 10))).isInstanceOf(Result.Committed.class);
+
+        assertThat(((Result.Items) readItems(ids.subList(0, 10), false)).items())
+                .extracting(item -> Items.getLong(item, "n"))
+                .containsOnly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void commitsBlindWritesOverLargeItemsWhileASnapshotIsOpen(int shardCount) {
+        List<Integer> ids = putItems(24, shardCount);
+        assertThat(callSnapshots((snapshots, answer) -> snapshots.createSnapshot(createToken(), 20_000, answer)))
+                .isEqualTo(new SnapshotResult.Created(1));
+        assertThat(commitTransaction(ids.stream()
+                        .map(id -> compileAction(WriteAction.createPut(Items.encode(Map.of("id", id)))))
+                        .toList()))
+                .isInstanceOf(Result.Committed.class);
+        scenario.scheduler.runFor(Scheduler.SECOND);
+        for (int id : ids) {
+            var range = new KeyRange(encodeKey(id), KeyRange.getSuccessor(encodeKey(id)));
+            var page = (SnapshotResult.Page)
+                    callSnapshots((snapshots, answer) -> snapshots.readPage(1, range, 100, answer));
+            assertThat(page.items().getFirst().length).isGreaterThan(ITEM_BYTES);
+        }
+    }
+
+    private SnapshotResult callSnapshots(BiConsumer<SnapshotClient, Consumer<SnapshotResult>> call) {
+        return scenario.cluster.awaitResult(
+                () -> "the snapshot call has no answer",
+                callback -> scenario.cluster.connectClient(
+                        0,
+                        selectSite(SITE_A),
+                        loop -> call.accept(loop.getNodeLoop().getTransactions().getSnapshots(), callback)));
+    }
+
+    @Test
+    void commitsWhenSizeReportAndVoteTogetherExceedTheVoteTimeout() {
+        List<Integer> ids = putItems(SHARD_COUNT, SHARD_COUNT);
+        scenario.delayPreparesAndAnswers(180 * Scheduler.MILLISECOND);
+
+        assertThat(commitTransaction(ids.stream().map(this::createIncrement).toList()))
+                .isInstanceOf(Result.Committed.class);
+        assertThat(scenario.countAbandonedAttempts()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void readsAtMostFourMegabytes(int shardCount) {
+        List<Integer> ids = putItems(13, shardCount);
+
+        var batch = (Result.Items) readItems(ids, true);
+
+        assertThat(batch.unread().stream()).containsExactly(10, 11, 12);
+        assertThat(batch.items().subList(0, 10))
+                .extracting(item -> (int) Items.getLong(item, "id"))
+                .isEqualTo(ids.subList(0, 10));
+        assertThat(readItems(ids, false)).isEqualTo(new Result.Refused(Result.Cause.TOO_LARGE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, SHARD_COUNT})
+    void delaysLargeReadsBeyondTheirBudget(int shardCount) {
+        List<byte[]> keys =
+                putItems(10, shardCount).stream().map(this::encodeKey).toList();
+
+        Burst burst = runBurst(12, (database, answer) -> database.readItems(keys, true, answer));
+
+        assertThat(burst.resultTypes()).containsOnly(Result.Items.class);
+        assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 4, MAX_REQUEST_BYTES / 8 * 3 + (8 << 20));
+    }
+
+    @Test
+    void excludesReplacedValuesFromTheReadLimit() {
+        List<Integer> ids = listIds(36, SHARD_COUNT).stream()
+                .filter(id -> KeyLayout.getShard(encodeKey(id), SHARD_COUNT) == Scenario.REMOTE_SHARD)
+                .collect(Collectors.toCollection(ArrayList::new));
+        commitTransaction(ids.subList(0, 6).stream().map(this::createPut).toList());
+        scenario.simulation.waitUntilQuiescent();
+        List<Operation> move =
+                new ArrayList<>(ids.subList(6, 12).stream().map(this::createPut).toList());
+        ids.subList(0, 6)
+                .forEach(id -> move.add(compileAction(WriteAction.createDelete(Items.encode(Map.of("id", id))))));
+        scenario.scheduler.scheduleTask(Scheduler.SECOND, scenario.dropMessages(Scenario.RESOLVE));
+        assertThat(commitTransaction(move)).isInstanceOf(Result.Committed.class);
+        ids.addAll(listIds(1, 1));
+
+        assertThat(readItems(ids, false)).isInstanceOfSatisfying(Result.Items.class, result -> {
+            assertThat(result.items().subList(0, 6)).containsOnlyNulls();
+            assertThat(result.items().subList(6, 12)).doesNotContainNull();
+        });
+    }
+
+    @Test
+    void commitsPipelinedUpdatesThatEachEnlargeTheItem() {
+        schema = createSchema(scenario.createPipelinedTable().id());
+        int id = listIds(SHARD_COUNT, SHARD_COUNT).getLast();
+        commitTransaction(List.of(
+                compileAction(WriteAction.createPut(Items.encode(Map.of("id", id, "padding", new byte[9_000]))))));
+        BiConsumer<Database, Consumer<Result>> enlarge = (database, answer) -> {
+            Digest token = createToken();
+            WriteAction update = WriteAction.createUpdate(Items.encode(Map.of("id", id)))
+                    .setUpdate("SET attribute" + lastTokenIndex + " = :one")
+                    .setValues(Items.encode(Map.of(":one", 1)));
+            database.writeTransaction(token, token, List.of(compileAction(update)), answer);
+        };
+        assertThat(runBurst(8, enlarge).resultTypes()).contains(Result.Cancelled.class);
+        scenario.cluster.network.inSiteDelayNanos = 10 * Scheduler.MILLISECOND;
+
+        assertThat(runBurst(200, enlarge).resultTypes()).containsOnly(Result.Committed.class);
+    }
+
+    @Test
+    void throttlesLargeUpdatesBeyondTheirBudget() {
+
+        List<Operation> updates =
+                putItems(9, SHARD_COUNT).stream().map(this::createIncrement).toList();
+
+        Burst burst = runBurst(
+                60, (database, answer) -> database.writeTransaction(createToken(), createToken(), updates, answer));
+
+        assertThat(burst.resultTypes()).contains(Result.InProgress.class);
+        assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 8, MAX_REQUEST_BYTES / 4 + (4 << 20));
+    }
+
+    /** An attempt cannot time out after its final Prepare, so that must not wait for memory that such attempts hold. */
+    @Test
+    void finishesPipelinedUpdatesOfAnItemThatGrowsAfterTheirAdmission() {
+        assertThat(runPipelinedBurst(true).resultTypes()).contains(Result.Committed.class);
+    }
+
+    @Test
+    void throttlesLargePipelinedUpdatesBeyondTheirBudget() {
+        assertThat(runPipelinedBurst(false).peakBytes()).isLessThan(MAX_REQUEST_BYTES / 4 + 4 * ITEM_BYTES);
+    }
+
+    private Burst runPipelinedBurst(boolean growsAfterFirstPrepares) {
+        schema = createSchema(scenario.createPipelinedTable().id());
+        int id = listIds(1, 1).getFirst();
+        BiConsumer<Database, Consumer<Result>> increment = (database, answer) ->
+                database.writeTransaction(createToken(), createToken(), List.of(createIncrement(id)), answer);
+        assertThat(runBurst(8, increment).resultTypes()).contains(Result.Cancelled.class);
+        scenario.simulation.waitUntilQuiescent();
+        if (growsAfterFirstPrepares) {
+            scenario.cluster.connectClient(
+                    20 * Scheduler.MILLISECOND,
+                    selectSite(SITE_A),
+                    loop -> loop.getNodeLoop().getDatabase().writeItem(null, createPut(id), _ -> {}));
+        } else {
+            assertThat(commitTransaction(List.of(createPut(id)))).isInstanceOf(Result.Committed.class);
+        }
+
+        Burst burst = runBurst(200, increment);
+
+        scenario.simulation.waitUntilQuiescent();
+        int commitCount = Collections.frequency(burst.resultTypes(), Result.Committed.class);
+        assertThat(commitCount).isGreaterThan(10);
+        assertThat(Items.getLong(
+                        ((Result.Items) readItems(List.of(id), false)).items().getFirst(), "n"))
+                .isBetween((long) commitCount, 200L);
+        return burst;
+    }
+
+    @Test
+    void throttlesLargePlainWritesBeyondTheirBudget() {
+        List<Integer> ids = putItems(1, 1);
+        Operation update = createIncrement(ids.getFirst());
+
+        Burst burst = runBurst(200, (database, answer) -> database.writeItem(null, update, answer));
+
+        assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 8, MAX_REQUEST_BYTES / 8 + 2 * ITEM_BYTES);
+        assertThat(burst.resultTypes()).containsOnly(Result.Written.class, Result.Refused.class);
+        assertThat(Items.getLong(((Result.Items) readItems(ids, false)).items().getFirst(), "n"))
+                .isEqualTo(Collections.frequency(burst.resultTypes(), Result.Written.class));
+    }
+
+    @Test
+    void chargesAndBoundsLargeWritesInTheAdmissionQueue() {
+        Operation put = createPut(listIds(1, 1).getFirst());
+
+        List<AdmissionQueue> queues = scenario.cluster.listLoops().stream()
+                .map(loop -> loop.getNodeLoop().getLoadControl().getQueue())
+                .toList();
+
+        Burst burst = runBurst(100, (database, answer) -> {
+            // So many unfinished writes close the window, and every new write waits.
+            queues.forEach(queue -> queue.addUnfinished(1000));
+            database.writeItem(null, put, answer);
+        });
+        queues.forEach(queue -> queue.addUnfinished(-100 * 1000));
+
+        assertThat(burst.peakBytes()).isBetween(MAX_REQUEST_BYTES / 8, MAX_REQUEST_BYTES / 8 + 2 * ITEM_BYTES);
+        assertThat(burst.resultTypes()).contains(Result.Refused.class).doesNotContain(Result.Written.class);
+    }
+
+    /** A load ends at 4 MB, so one that included the dropped items would never reach the last item. */
+    @Test
+    void cancelsTransactionWhoseLargeItemsBelongToADroppedTable() {
+        List<Operation> updates = new ArrayList<>(
+                putItems(11, 1).stream().map(this::createIncrement).toList());
+        schema = createSchema(1001);
+        updates.add(createIncrement(putItems(1, 1).getFirst()));
+        callDatabase((database, answer) -> database.dropTable(1000, 0, answer));
+
+        Burst burst = runBurst(
+                1, (database, answer) -> database.writeTransaction(createToken(), createToken(), updates, answer));
+
+        assertThat(burst.resultTypes()).containsExactly(Result.Cancelled.class);
+    }
+
+    /** {@code peakBytes} is the highest charge of one node. */
+    @Test
+    void sendsNoCopyOfALargePrepareThatMayStillBeInTransit() {
+        var prepareCount = scenario.countMessages(Scenario.PREPARE);
+        scenario.cluster.network.addFilter(
+                (_, _, type, _) -> type == Scenario.PREPARE ? Scheduler.SECOND : SimulatedNetwork.MessageFilter.PASS);
+        List<Operation> operations =
+                List.of(createPut(listIds(SHARD_COUNT, SHARD_COUNT).get(Scenario.REMOTE_SHARD)));
+        var submitCount = scenario.countMessages(Scenario.CALL);
+        Digest token = createToken();
+        scenario.cluster.connectClient(
+                0,
+                selectSite(Scenario.SITE_B),
+                loop -> loop.getDatabase().writeTransaction(token, token, operations, _ -> {}));
+        scenario.scheduler.runFor(650 * Scheduler.MILLISECOND);
+        assertThat(List.of(submitCount.get(), prepareCount.get())).containsExactly(1, 1);
+        scenario.cluster.network.filters.clear();
+    }
+
+    private record Burst(List<Class<?>> resultTypes, long peakBytes) {}
+
+    private Burst runBurst(int callCount, BiConsumer<Database, Consumer<Result>> call) {
+        scenario.simulation.waitUntilQuiescent();
+        List<Class<?>> resultTypes = new ArrayList<>();
+        for (int index = 0; index < callCount; index++) {
+            scenario.cluster.connectClient(
+                    0,
+                    selectSite(SITE_A),
+                    loop -> call.accept(
+                            loop.getNodeLoop().getDatabase(), result -> resultTypes.add(result.getClass())));
+        }
+        var peakBytes = new AtomicLong();
+        scenario.waitUntil("every call is answered", () -> {
+            scenario.cluster.listLoops().stream()
+                    .collect(Collectors.groupingBy(
+                            loop -> loop.process,
+                            Collectors.summingLong(
+                                    loop -> loop.getNodeLoop().getTransactions().getRequestBytes())))
+                    .values()
+                    .forEach(nodeBytes -> peakBytes.accumulateAndGet(nodeBytes, Math::max));
+            return resultTypes.size() == callCount;
+        });
+        return new Burst(resultTypes, peakBytes.get());
+    }
+
+    /** Returns ids that alternate between the first {@code shardCount} shards. */
+    private List<Integer> listIds(int count, int shardCount) {
+        List<Integer> ids = new ArrayList<>();
+        for (int id = 0; ids.size() < count; id++) {
+            if (KeyLayout.getShard(encodeKey(id), SHARD_COUNT) == ids.size() % shardCount) {
+                ids.add(id);
+            }
+        }
+        return ids;
+    }
+
+    private List<Integer> putItems(int count, int shardCount) {
+        List<Integer> ids = listIds(count, shardCount);
+        ids.forEach(id -> assertThat(commitTransaction(List.of(createPut(id)))).isInstanceOf(Result.Committed.class));
+        scenario.simulation.waitUntilQuiescent();
+        return ids;
+    }
+
+    private static KeySchema createSchema(int tableId) {
+        return new KeySchema(new TableDefinition(
+                tableId,
+                "large",
+                new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.N),
+                null,
+                0,
+                false,
+                null,
+                false,
+                ConflictMode.EXCLUSIVE));
+    }
+
+    private byte[] encodeKey(int id) {
+        return schema.encodeKey(Items.encode(Map.of("id", id)));
+    }
+
+    private Operation createPut(int id) {
+        return compileAction(WriteAction.createPut(Items.encode(Map.of("id", id, "padding", new byte[ITEM_BYTES]))));
+    }
+
+    private Operation createIncrement(int id) {
+        return compileAction(WriteAction.createUpdate(Items.encode(Map.of("id", id)))
+                .setUpdate("ADD n :one")
+                .setValues(Items.encode(Map.of(":one", 1))));
+    }
+
+    private Operation compileAction(WriteAction action) {
+        return new Operation(action.encodeKey(schema), compiler.compileWrite(schema, action));
+    }
+
+    private Digest createToken() {
+        return new Digest(0, ++lastTokenIndex);
+    }
+
+    private Result commitTransaction(List<Operation> operations) {
+        Digest token = createToken();
+        return callDatabase((database, answer) -> database.writeTransaction(token, token, operations, answer));
+    }
+
+    private Result readItems(List<Integer> ids, boolean allowSubset) {
+        return callDatabase((database, answer) ->
+                database.readItems(ids.stream().map(this::encodeKey).toList(), allowSubset, answer));
+    }
+
+    /** Repeats the call while it is throttled, in progress or has an unknown outcome. */
+    private Result callDatabase(BiConsumer<Database, Consumer<Result>> call) {
+        return scenario.cluster.awaitResult(
+                () -> "no final result",
+                callback -> scenario.cluster.<Result>repeatCall(
+                        selectSite(SITE_A),
+                        (loop, answer) -> call.accept(loop.getNodeLoop().getDatabase(), answer),
+                        result -> !(result instanceof Result.InProgress
+                                || result instanceof Result.Unknown
+                                || (result instanceof Result.Refused(var _, Refusal refusal)
+                                        && refusal != null
+                                        && refusal.getEffect() == Refusal.Effect.THROTTLE_WITH_HINT)),
+                        callback));
+    }
+}

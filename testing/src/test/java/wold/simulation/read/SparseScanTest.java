@@ -1,0 +1,68 @@
+package wold.simulation.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+import wold.simulation.Scheduler;
+import wold.simulation.SimulatedApi;
+import wold.simulation.Simulation;
+import wold.simulation.SimulationSettings;
+
+class SparseScanTest {
+    @Test
+    void endsAPageAfter4096ShardsAndReturnsEachItemOnce() {
+        var simulation = new Simulation(new Scheduler(1, null), SimulationSettings.createLarge(1, 0, 4200));
+        simulation.startCluster();
+        var api = new SimulatedApi(simulation.cluster);
+        api.sendRequest("CreateTable", """
+                {'TableName': 'sparse', 'BillingMode': 'PAY_PER_REQUEST',
+                 'KeySchema': [{'AttributeName': 'k', 'KeyType': 'HASH'}, {'AttributeName': 'b', 'KeyType': 'RANGE'}],
+                 'AttributeDefinitions': [
+                   {'AttributeName': 'k', 'AttributeType': 'S'}, {'AttributeName': 'b', 'AttributeType': 'N'}]}""");
+        JsonNode emptyPage = api.sendRequest("Scan", "{'TableName': 'sparse'}");
+        assertThat(emptyPage.path("LastEvaluatedKey").path("b").path("N").asInt(-1))
+                .isBetween(0, 19);
+
+        for (int number = 0; number < 20; number++) {
+            api.sendRequest(
+                    "PutItem",
+                    "{'TableName': 'sparse', 'Item': {'k': {'S': '%1$d'}, 'b': {'N': '%1$d'}}}".formatted(number));
+        }
+        JsonNode firstPage = api.sendRequest("Scan", "{'TableName': 'sparse'}");
+        JsonNode secondPage = api.sendRequest(
+                "Scan",
+                "{'TableName': 'sparse', 'ExclusiveStartKey': %s}".formatted(firstPage.get("LastEvaluatedKey")));
+
+        List<Integer> numbers = new ArrayList<>();
+        for (JsonNode page : List.of(firstPage, secondPage)) {
+            page.get("Items").forEach(item -> numbers.add(item.get("b").get("N").asInt()));
+        }
+        assertThat(numbers)
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(0, 20).boxed().toList());
+        assertThat(secondPage.has("LastEvaluatedKey")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H53: the sequential rounds of a page exceed the request's timeout",
+            withExceptions = AssertionError.class)
+    void scansASmallTableWhileLoopIterationsTakeUpTo200Millis() {
+        var simulation = new Simulation(new Scheduler(1, null), SimulationSettings.createLarge(1, 0, 1024));
+        simulation.startCluster();
+        var api = new SimulatedApi(simulation.cluster);
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("sparse"));
+        for (long millis : new long[] {50, 100, 200}) {
+            simulation.cluster.machines.forEach(machine -> machine.maxIterationNanos = millis * Scheduler.MILLISECOND);
+            simulation.cluster.scheduler.runFor(3 * Scheduler.SECOND);
+        }
+        api.sendSuccessfulRequest("GetItem", "{'TableName': 'sparse', 'Key': {'k': {'S': 'a'}}}");
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("Scan", "{'TableName': 'sparse'}")))
+                .isEmpty();
+    }
+}

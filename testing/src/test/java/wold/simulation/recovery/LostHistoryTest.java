@@ -1,0 +1,416 @@
+package wold.simulation.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.REMOTE_SHARD;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.item.ConflictMode;
+import wold.item.TableDefinition;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.MapStatus;
+import wold.node.NodeLoop;
+import wold.node.recovery.ResetPlan;
+import wold.node.recovery.ShardReset;
+import wold.placement.MapReset;
+import wold.placement.PlacementHost;
+import wold.raft.recovery.ResetOrder;
+import wold.raft.recovery.ResetResult;
+import wold.runtime.CommitWitness;
+import wold.simulation.RecordingClient;
+import wold.simulation.Scenario;
+import wold.simulation.SimulatedApi;
+import wold.simulation.SimulatedCluster;
+import wold.simulation.SimulatedMachine;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.transaction.backup.SnapshotResult;
+import wold.transaction.protocol.Result;
+
+/** Site c misses some commits, the other sites lose disks, and an operator resets the affected shards. */
+class LostHistoryTest {
+    private static final AccessKey KEY = new AccessKey("revoked", "secret", true, true);
+    private static final long TOKEN_WINDOW_NANOS = 600 * SECOND;
+
+    private final Scenario scenario = new Scenario();
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final ResetDriver driver = new ResetDriver(cluster);
+    private final List<Runnable> remountActions = new ArrayList<>();
+    private final String lostKey = scenario.createKey(COORDINATOR_SHARD);
+    private final String survivingKey = scenario.createKey(REMOTE_SHARD);
+
+    @Test
+    void doesNotReviveAKeyWhoseRevocationIsLost() {
+        addKey();
+        loseHistory(this::revokeKey, 0, 1);
+        assertThat(getKeyIds(cluster.machines.getFirst())).contains(KEY.id());
+
+        driver.executePlan(driver.createPlan());
+
+        assertThat(cluster.machines)
+                .allSatisfy(machine -> assertThat(getKeyIds(machine)).containsExactly("simulation"));
+    }
+
+    @Test
+    void fencesTheMapOfARevokedKeyAgain() {
+        addKey();
+        long versionWithKey =
+                cluster.machines.getFirst().getProcess().getNode().getMap().version();
+        loseHistory(this::revokeKey, 0);
+
+        resetShards();
+
+        Result result = callLoop((loop, answer) -> loop.getDatabase()
+                .bindMapVersion(() -> versionWithKey)
+                .readItems(List.of(scenario.client.model.getEncodedKey(lostKey)), false, answer));
+        assertThat(result).isInstanceOf(Result.Refused.class);
+        assertThat(readItem(lostKey)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusesTheOrdersOfARevokedKeyThatTheSourceHasCached(int nodeIndex) {
+        addKey();
+        SimulatedMachine source = cluster.listSite(SITE_C).get(nodeIndex);
+        Runnable resumeGossip = cluster.network.addFilter(
+                (_, target, type, _) -> target.equals(source) && type >= PlacementHost.FIRST_MESSAGE_TYPE
+                        ? MessageFilter.DROP
+                        : MessageFilter.PASS);
+        loseHistory(this::revokeKey, nodeIndex);
+        List<ResetOrder> orders = List.of(driver.createPlan().orders().getLast());
+        assertThat(getKeyIds(source)).contains(KEY.id());
+        scenario.scheduler.scheduleTask(3 * SECOND, resumeGossip);
+
+        assertThat(driver.sendOrders(source, orders, new ShardReset(KEY, MapReset.DEFAULT)))
+                .containsExactly(ResetResult.KEY_REVOKED);
+    }
+
+    @Test
+    void refusesTheOrdersOfAKeyWhoseRevocationIsLost() {
+        addKey();
+        loseHistory(this::revokeKey, 0, 1);
+        assertRefusesRevokedKey();
+    }
+
+    @Test
+    void refusesToKeepAKeyWhoseRevocationIsWitnessed() {
+        addKey();
+        loseHistory(this::revokeKey, 0, 1);
+        SimulatedMachine source = cluster.listSite(SITE_C).get(1);
+        var reset = new ShardReset(
+                source.getProcess().getNode().getMap().accessKeys().get("simulation"),
+                MapReset.DEFAULT.withKeptKeyIds(List.of(KEY.id())));
+        assertThat(driver.sendOrders(
+                        source, List.of(driver.createPlan().orders().getLast()), reset))
+                .containsExactly(ResetResult.REVOCATION_WITNESSED);
+    }
+
+    @Test
+    void refusesTheOrdersOfAKeyWhoseRevocationOnlyNodesWithoutAMetadataReplicaWitnessed() {
+        addKey();
+        loseHistory(
+                () -> {
+                    revokeKey();
+                    for (int site : List.of(SITE_A, SITE_B)) {
+                        cluster.listSite(site).get(1).witness = new CommitWitness(cluster.settings.shardCount() + 1);
+                    }
+                },
+                0,
+                1);
+        assertRefusesRevokedKey();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X13: no surviving disk or witness has the revocation",
+            withExceptions = AssertionError.class)
+    void refusesTheOrdersOfAKeyWhoseRevocationIsLostWithTheWitnesses() {
+        addKey();
+        loseHistory(
+                () -> {
+                    revokeKey();
+                    // The running processes keep writing to the previous witnesses.
+                    cluster.listMachines(machine -> machine.site != SITE_C)
+                            .forEach(machine -> machine.witness = new CommitWitness(cluster.settings.shardCount() + 1));
+                },
+                0,
+                1);
+        assertRefusesRevokedKey();
+    }
+
+    @Test
+    void refusesTheOrdersOfAKeyThatWasRevokedASecondBeforeAKill() {
+        assertRefusesKeyAfterKill(1_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X13: a revocation is confirmed before any witness file has it",
+            withExceptions = AssertionError.class)
+    void refusesTheOrdersOfAKeyThatWasRevokedDirectlyBeforeAKill() {
+        assertRefusesKeyAfterKill(0);
+    }
+
+    /** A simulated witness has no file, so copies stand for the files, whose write ends 1 s after the revocation starts. */
+    private void assertRefusesKeyAfterKill(long killDelayMillis) {
+        addKey();
+        List<SimulatedMachine> machines = cluster.listMachines(machine -> machine.site != SITE_C);
+        var recordsByMachine = new HashMap<SimulatedMachine, byte[]>();
+        Runnable writeFiles =
+                () -> machines.forEach(machine -> recordsByMachine.put(machine, machine.witness.encodeRecords()));
+        loseHistory(
+                () -> {
+                    writeFiles.run();
+                    scenario.scheduler.scheduleTask(SECOND, writeFiles);
+                    revokeKey();
+                    scenario.scheduler.runFor(killDelayMillis * MILLISECOND);
+                    for (SimulatedMachine machine : machines) {
+                        Scenario.killMachine(machine);
+                        machine.witness = CommitWitness.decodeRecords(
+                                cluster.settings.shardCount() + 1, recordsByMachine.get(machine));
+                    }
+                },
+                0,
+                1);
+        assertRefusesRevokedKey();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X13: the source does not ask a node that is missing from its map",
+            withExceptions = AssertionError.class)
+    void refusesTheOrdersOfAKeyWhoseRevocationOnlyAnAddedNodeWitnessed() {
+        addKey();
+        loseHistory(
+                () -> {
+                    SimulatedMachine addedMachine = cluster.addMachine(SITE_A);
+                    addedMachine.startProcess();
+                    scenario.waitUntil(
+                            "the added node has the key",
+                            () -> getKeyIds(addedMachine).contains(KEY.id()));
+                    revokeKey();
+                    scenario.waitUntil(
+                            "the added node has witnessed the revocation",
+                            () -> addedMachine.witness.getRevocationVersion(KEY.computeRevocationHash()) > 0);
+                    addedMachine.unmountDisk(true, 3_001 * MILLISECOND);
+                    cluster.listMachines(machine -> machine.site != SITE_C && !machine.equals(addedMachine))
+                            .forEach(machine -> machine.witness = new CommitWitness(cluster.settings.shardCount() + 1));
+                },
+                0,
+                1);
+        assertRefusesRevokedKey();
+    }
+
+    @Test
+    void doesNotReuseTheEpochOfALostSnapshot() {
+        var lostEpoch = new AtomicInteger();
+        loseHistory(() -> lostEpoch.set(createSnapshot()), 0, 1);
+        resetShards();
+
+        // This is the renewal of the lease by a backup that is still running.
+        int epoch = createSnapshot();
+        scenario.scheduler.runFor(SECOND);
+
+        assertThat(readPage(lostEpoch.get())).isEqualTo(SnapshotResult.Failure.CLOSED);
+        assertThat(readPage(epoch)).isInstanceOf(SnapshotResult.Page.class);
+    }
+
+    @Test
+    void doesNotReuseTheIdOfALostTable() {
+        var lostId = new AtomicInteger();
+        loseHistory(() -> lostId.set(createTable("sessions")), 0, 1);
+        resetShards();
+
+        assertThat(createTable("accounts")).isGreaterThan(lostId.get());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PutItem,Item", "DeleteItem,Key", "GetItem,Key"})
+    void refusesARequestThatWasBoundToALostTable(String operation, String member) {
+        var api = new SimulatedApi(cluster);
+        var lostMap = new AtomicReference<ClusterMap>();
+        loseHistory(
+                () -> {
+                    api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("sessions"));
+                    scenario.scheduler.runFor(SECOND);
+                    lostMap.set(
+                            cluster.machines.getFirst().getProcess().getNode().getMap());
+                },
+                0,
+                1);
+        resetShards();
+        api.staleTables.putAll(lostMap.get().tables());
+        api.staleVersion = lostMap.get().version();
+        String body = "{'TableName':'sessions','" + member + "':{'k':{'S':'key'}}}";
+        assertThat(SimulatedApi.getErrorType(api.sendRequest(operation, body))).isEqualTo("ServiceUnavailable");
+        api.staleTables.clear();
+        assertThat(SimulatedApi.getErrorType(api.sendRequest(operation, body))).isEqualTo("ResourceNotFoundException");
+    }
+
+    @Test
+    void deletesATableWhoseActivationFollowsTheRecoveredClusterTime() {
+        var api = new SimulatedApi(cluster);
+        Runnable resumeReplication = cluster.network.addFilter((_, target, type, _) ->
+                target.site == SITE_C && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.scheduler.runFor(90 * SECOND);
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("orders"));
+        scenario.scheduler.runFor(3 * SECOND);
+        cluster.machines.forEach(Scenario::killMachine);
+        for (int site : List.of(SITE_A, SITE_B)) {
+            cluster.listSite(site).forEach(machine -> machine.unmountDisk(true, SimulatedMachine.UNTIL_STARTED));
+        }
+        // A ping in flight would carry cluster time to the new processes.
+        scenario.scheduler.runFor(SECOND);
+        resumeReplication.run();
+        cluster.machines.forEach(SimulatedMachine::startProcess);
+        scenario.scheduler.runFor(10 * SECOND);
+        resetShards();
+
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("DeleteTable", "{'TableName':'orders'}")))
+                .isEmpty();
+    }
+
+    @Test
+    void obsoleteDiskServesNoSnapshot() {
+        var lostEpoch = new AtomicInteger();
+        loseHistory(
+                () -> {
+                    lostEpoch.set(createSnapshot());
+                    // A checkpoint stores the open snapshot.
+                    scenario.scheduler.runFor(130 * SECOND);
+                },
+                0,
+                1);
+        resetShards();
+
+        remountActions.getFirst().run();
+        scenario.scheduler.runFor(5 * SECOND);
+
+        assertThat(readPage(lostEpoch.get())).isInstanceOf(SnapshotResult.Failure.class);
+    }
+
+    /** A resend leaves within ten minutes, and a proxy can delay it for as long as its signature is valid. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 660})
+    void doesNotApplyAForgottenTokenAgainWithinTenMinutes(int delaySeconds) {
+        var write = scenario.createTransaction(survivingKey);
+        loseHistory(() -> scenario.commitWrite(SITE_A, write), 0);
+        long endNanos = scenario.scheduler.getNanos() + TOKEN_WINDOW_NANOS + delaySeconds * SECOND;
+        byte[] expectedItem = readItem(survivingKey);
+
+        ResetPlan plan = driver.createPlan();
+        assertThat(scenario.sendOnce(SITE_A, write)).isNotInstanceOf(Result.Committed.class);
+        scenario.scheduler.runFor(plan.tokenWaitMillis() * MILLISECOND);
+        driver.executePlan(plan);
+        if (scenario.scheduler.getNanos() < endNanos) {
+            scenario.resolveWrite(SITE_A, write);
+        }
+
+        assertThat(readItem(survivingKey)).isNotNull().isEqualTo(expectedItem);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L12: an intact shard keeps its part of a transaction whose other part is lost",
+            withExceptions = AssertionError.class)
+    void keepsAllOrNoneOfATransaction() {
+        loseHistory(() -> scenario.commitWrite(SITE_A, scenario.createTransaction(lostKey, survivingKey)), 0);
+
+        resetShards();
+
+        assertThat(readItem(lostKey) == null).isEqualTo(readItem(survivingKey) == null);
+    }
+
+    /** Node 0 of a site holds shards 0 and 1, and node 1 holds shard 2 and the metadata group. */
+    private void loseHistory(Runnable lostActions, int... nodeIndexes) {
+        Runnable endIsolation = cluster.isolateSite(SITE_C);
+        lostActions.run();
+        scenario.scheduler.runFor(3 * SECOND);
+        for (int nodeIndex : nodeIndexes) {
+            for (int site : List.of(SITE_A, SITE_B)) {
+                remountActions.add(cluster.listSite(site).get(nodeIndex).unmountDisk(true, MILLISECOND));
+            }
+        }
+        scenario.scheduler.runFor(SECOND);
+        endIsolation.run();
+        scenario.scheduler.runFor(5 * SECOND);
+    }
+
+    private void assertRefusesRevokedKey() {
+        List<ResetOrder> orders = List.of(driver.createPlan().orders().getLast());
+        assertThat(driver.sendOrders(cluster.listSite(SITE_C).get(1), orders, new ShardReset(KEY, MapReset.DEFAULT)))
+                .containsExactly(ResetResult.REVOCATION_WITNESSED);
+    }
+
+    private void resetShards() {
+        driver.executePlan(driver.createPlan());
+        scenario.scheduler.runFor(10 * SECOND);
+    }
+
+    private int createTable(String name) {
+        var key = new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.S);
+        var table = new TableDefinition(0, name, key, null, 0, false, null, false, ConflictMode.EXCLUSIVE);
+        return callLoop((loop, answer) -> loop.getCatalog()
+                .createTable(
+                        table,
+                        _ -> answer.accept(loop.getCatalog().getTable(name).id())));
+    }
+
+    private void addKey() {
+        this.<MapStatus>callLoop((loop, answer) -> loop.getCatalog().addAccessKey(KEY, answer));
+        scenario.scheduler.runFor(SECOND);
+    }
+
+    private void revokeKey() {
+        MapStatus status = callLoop((loop, answer) -> loop.getCatalog()
+                .revokeAccessKey(KEY.id(), _ -> loop.getCatalog().fenceShards(answer)));
+        assertThat(status).isEqualTo(MapStatus.OK);
+    }
+
+    private static Set<String> getKeyIds(SimulatedMachine machine) {
+        return machine.getProcess().getNode().getMap().accessKeys().keySet();
+    }
+
+    private int createSnapshot() {
+        SnapshotResult result = callLoop((loop, answer) -> loop.getTransactions()
+                .getSnapshots()
+                .createSnapshot(RecordingClient.computeDigest("backup"), 600_000, answer));
+        return ((SnapshotResult.Created) result).epoch();
+    }
+
+    private SnapshotResult readPage(int epoch) {
+        return callLoop((loop, answer) -> loop.getTransactions()
+                .getSnapshots()
+                .readPage(epoch, scenario.client.model.createPartitionRange(lostKey), 1, answer));
+    }
+
+    private byte[] readItem(String key) {
+        Result result = callLoop((loop, answer) ->
+                loop.getDatabase().readItems(List.of(scenario.client.model.getEncodedKey(key)), false, answer));
+        return ((Result.Items) result).items().getFirst();
+    }
+
+    private <T> T callLoop(BiConsumer<NodeLoop, Consumer<T>> call) {
+        return cluster.awaitResult(
+                () -> "no answer in site a",
+                answer -> cluster.connectClient(
+                        0, Scenario.selectSite(SITE_A), loop -> call.accept(loop.getNodeLoop(), answer)));
+    }
+}

@@ -1,0 +1,91 @@
+package wold.simulation.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.SimulatedCluster.ANY_MACHINE;
+import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import wold.node.NodeStatus;
+import wold.node.recovery.ReplicaInventory;
+import wold.node.recovery.ResetPlan;
+import wold.node.recovery.ShardReset;
+import wold.node.recovery.TransactionAudit;
+import wold.raft.recovery.ResetOrder;
+import wold.raft.recovery.ResetResult;
+import wold.simulation.SimulatedCluster;
+import wold.simulation.SimulatedMachine;
+
+/** The steps of {@code cluster recover} on a simulated cluster. */
+final class ResetDriver {
+    private final SimulatedCluster cluster;
+
+    ResetDriver(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    ResetPlan createPlan() {
+        return ResetPlan.createPlan(listInventories(), List.of(), List.of(), 0);
+    }
+
+    /** The report has each key in hexadecimal. */
+    TransactionAudit.Report auditTransactions(ResetPlan plan) {
+        return new TransactionAudit(plan, listInventories(), (nodeId, query) -> {
+                    var future = cluster.listMachines(machine -> machine.getId() == nodeId)
+                            .getFirst()
+                            .getProcess()
+                            .getNode()
+                            .scanAttempts(query, HexFormat.of()::formatHex);
+                    cluster.scheduler.runUntil(
+                            LIVENESS_TIMEOUT_NANOS, future::isDone, () -> "no answer of nodeId=" + nodeId);
+                    return future.resultNow();
+                })
+                .createReport();
+    }
+
+    private List<ReplicaInventory> listInventories() {
+        return cluster.listMachines(ANY_MACHINE).stream()
+                .map(machine -> machine.getProcess().getNode())
+                .map(node -> ReplicaInventory.createFrom(
+                        cluster.<NodeStatus>awaitResult(() -> "a node has no status", node::collectStatus),
+                        node.getUptimeMillis()))
+                .toList();
+    }
+
+    void executePlan(ResetPlan plan) {
+        executeOrders(plan, order -> order.shard() == plan.metadataShard());
+        executeOrders(plan, order -> order.shard() != plan.metadataShard());
+    }
+
+    /** Repeats the orders until none is pending. */
+    List<ResetResult> sendOrders(SimulatedMachine machine, List<ResetOrder> orders, ShardReset reset) {
+        long deadlineNanos = cluster.scheduler.getNanos() + LIVENESS_TIMEOUT_NANOS;
+        while (true) {
+            var future = machine.getProcess().getNode().resetShards(orders, reset);
+            cluster.scheduler.runFor(50 * MILLISECOND);
+            cluster.scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, future::isDone, () -> "no answer of " + machine);
+            List<ResetResult> results =
+                    future.resultNow().stream().map(Map.Entry::getValue).toList();
+            if (!results.contains(ResetResult.PENDING) && !results.contains(ResetResult.MEMBER_UNREACHABLE)) {
+                return results;
+            }
+            assertThat(cluster.scheduler.getNanos()).isLessThan(deadlineNanos);
+        }
+    }
+
+    private void executeOrders(ResetPlan plan, Predicate<ResetOrder> isSelected) {
+        cluster.machines.forEach(
+                machine -> applyOrders(machine, plan, isSelected.and(order -> order.sourceId() == machine.getId())));
+        cluster.machines.forEach(machine -> applyOrders(machine, plan, isSelected));
+    }
+
+    private void applyOrders(SimulatedMachine machine, ResetPlan plan, Predicate<ResetOrder> isSelected) {
+        var reset = new ShardReset(
+                machine.getProcess().getNode().getMap().accessKeys().get("simulation"), plan.mapReset());
+        assertThat(sendOrders(machine, plan.orders().stream().filter(isSelected).toList(), reset))
+                .isSubsetOf(ResetResult.APPLIED);
+    }
+}

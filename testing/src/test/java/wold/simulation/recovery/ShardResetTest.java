@@ -1,0 +1,57 @@
+package wold.simulation.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import wold.node.recovery.ResetPlan;
+import wold.simulation.Scheduler;
+import wold.simulation.SimulatedCluster;
+import wold.simulation.Simulation;
+import wold.simulation.SimulationSettings;
+import wold.simulation.workload.RandomWorkload;
+
+/** Some shards lose a suffix of their logs under load, while the others remember its transactions. */
+class ShardResetTest {
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("wold.resetSeedCount", 10));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void finishesEveryRequestAndReleasesEveryMarkAfterAReset(long seed) {
+        var scheduler = new Scheduler(seed, null);
+        var simulation = new Simulation(scheduler, SimulationSettings.createStandard(2, 3));
+        SimulatedCluster cluster = simulation.cluster;
+        var workload = new RandomWorkload(cluster, simulation.client, List.of(simulation.startCluster()));
+        int nodeIndex = scheduler.random.nextInt(2);
+        int survivingSite = scheduler.random.nextInt(3);
+        workload.startClients();
+        scheduler.runFor(SECOND);
+
+        Runnable endIsolation = cluster.isolateSite(survivingSite);
+        scheduler.runFor(scheduler.drawLogUniform(10 * MILLISECOND, 3 * SECOND));
+        for (int offset = 1; offset < 3; offset++) {
+            var _ = cluster.listSite((survivingSite + offset) % 3)
+                    .get(nodeIndex)
+                    .unmountDisk(true, MILLISECOND);
+        }
+        endIsolation.run();
+        scheduler.runFor(2 * SECOND);
+        var driver = new ResetDriver(cluster);
+        ResetPlan plan = driver.createPlan();
+        assertThat(plan.orders()).hasSize(2);
+        driver.executePlan(plan);
+        scheduler.runFor(3 * SECOND);
+
+        workload.stopClients();
+        scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
+        simulation.waitUntilQuiescent();
+        assertThat(driver.createPlan().orders()).isEmpty();
+    }
+}

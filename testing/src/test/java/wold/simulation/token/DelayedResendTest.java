@@ -1,0 +1,304 @@
+package wold.simulation.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.gateway.http.HttpSettings;
+import wold.simulation.RecordingClient.Write;
+import wold.simulation.Scenario;
+import wold.simulation.SimulatedApi;
+import wold.simulation.SimulatedHttpClient;
+import wold.simulation.SimulatedHttpClient.Call;
+import wold.simulation.SimulatedHttpClient.Reply;
+import wold.simulation.SimulatedLoop;
+import wold.simulation.SimulatedMachine;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.simulation.SimulatedProcess;
+import wold.transaction.protocol.ResendContext;
+import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionSettings;
+
+/** A client resends a committed token at the end of its ten minutes, and the resend reaches the ledger later. */
+class DelayedResendTest {
+    private static final String KEY = "'TableName':'accounts','Key':{'k':{'S':'%s'}}";
+    private static final String UPDATE =
+            "{" + KEY + ",'UpdateExpression':'ADD n :n','ExpressionAttributeValues':{':n':{'N':'1'}}}";
+
+    private static final String TRANSACTION =
+            "{'ClientRequestToken':'token','TransactItems':[{'Update':" + UPDATE.formatted("transaction") + "}]}";
+
+    /** The date that a record stores wraps around within the ten minutes. */
+    private static final long START_SECONDS = (1L << 31) - 400;
+
+    private final Scenario scenario = new Scenario();
+    private final SimulatedApi api = new SimulatedApi(scenario.cluster);
+    private long startNanos;
+
+    @Test
+    void appliesOnceIfBodyTakesTheWholeTransferTimeout() {
+        // Both the headers and the body can wait in the node for the maximum age.
+        assertAppliedOnce(HttpSettings.DEFAULT.transferTimeoutMillis()
+                + 2 * TransactionSettings.DEFAULT.getMaxRequestAgeMillis());
+    }
+
+    /** The longest delays are those after which the signature is still valid. */
+    @ParameterizedTest
+    @CsvSource({"0, 120", "300, 600", "-200, 100"})
+    void appliesOnceIfNetworkDelaysResendWhileItsSignatureIsValid(int skewSeconds, int delaySeconds) {
+        sendFirstWrites(skewSeconds);
+        sendWrites(599 + delaySeconds, 599 + skewSeconds, 0);
+        assertWriteCounts(1);
+    }
+
+    @Test
+    void appliesOnceIfOnlyTheConnectionShowsTheDelay() {
+        sendFirstWrites(-200);
+        sendWrites(699, 599, 80_000);
+        assertWriteCounts(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: behind a proxy, a resend by a host whose clock is ahead is identical to a reuse",
+            withExceptions = AssertionError.class)
+    void appliesOnceIfAProxyDelaysTheResendOfAnotherHost() {
+        sendFirstWrites(-100);
+        sendWrites(699, 599, 0);
+        assertWriteCounts(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,false", "1,true", "2,true"})
+    void appliesOnceIfALaggingNodeAcceptsAResendAfterItsRecordWasDiscarded(int site, boolean isClientAhead) {
+        assertAppliedOnceAtLaggingNode(site, isClientAhead);
+    }
+
+    @Test
+    void appliesOnceIfOneNodeInEachOfTwoSitesLags() {
+        scenario.cluster.listSite(Scenario.SITE_B).getFirst().wallOffsetMillis -= 702_000;
+        assertAppliedOnceAtLaggingNode(SITE_A, false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: a lagging node beside a lagging site takes the third site's clocks for wrong ones",
+            withExceptions = AssertionError.class)
+    void appliesOnceIfANodeAndAnotherSiteLag() {
+        scenario.cluster.listSite(Scenario.SITE_B).forEach(machine -> machine.wallOffsetMillis -= 702_000);
+        assertAppliedOnceAtLaggingNode(SITE_A, false);
+    }
+
+    @Test
+    void readsTheClockOfASiteThatFailedDuringAPause() {
+        assertReadsClocksAfterSiteFailure(machine -> machine.getProcess().pauseFor(20 * SECOND));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: the reading of a site that has been silent since a suspension lags by its duration",
+            withExceptions = AssertionError.class)
+    void readsTheClockOfASiteThatFailedDuringASuspension() {
+        assertReadsClocksAfterSiteFailure(machine -> machine.getProcess().suspendFor(20 * SECOND));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: a node that has started during a site outage has no reading of that site",
+            withExceptions = AssertionError.class)
+    void readsTheClockOfASiteThatFailedDuringARestart() {
+        assertReadsClocksAfterSiteFailure(machine -> machine.killProcess(20 * SECOND));
+    }
+
+    /** The refusal of old dates has a margin of 10 s. */
+    private void assertReadsClocksAfterSiteFailure(Consumer<SimulatedMachine> fault) {
+        SimulatedMachine machine = scenario.cluster.listSite(SITE_A).getFirst();
+        scenario.scheduler.runFor(5 * SECOND);
+        fault.accept(machine);
+        scenario.scheduler.runFor(2 * SECOND);
+        scenario.cluster.listSite(Scenario.SITE_C).forEach(Scenario::killMachine);
+        scenario.scheduler.runFor(28 * SECOND);
+
+        var catalog = machine.getProcess().loops.getFirst().getNodeLoop().getCatalog();
+        assertThat(catalog.getOtherSitesWallMillis())
+                .isCloseTo(
+                        SimulatedProcess.WALL_EPOCH_MILLIS + scenario.scheduler.getNanos() / MILLISECOND,
+                        within(10_000L));
+    }
+
+    private void assertAppliedOnceAtLaggingNode(int site, boolean isClientAhead) {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        var client = new SimulatedHttpClient(scenario.cluster);
+        SimulatedMachine machine =
+                scenario.cluster.listMachines(Scenario.selectSite(site)).getFirst();
+        SimulatedLoop loop = machine.getProcess().loops.getFirst();
+        List<Call> calls = List.of(
+                client.createCall("UpdateItem", UPDATE.formatted("plain")),
+                client.createCall("TransactWriteItems", TRANSACTION));
+        // The client signs with this machine's clock.
+        machine.wallOffsetMillis += isClientAhead ? 300_000 : -300_000;
+        for (Call call : calls) {
+            SimulatedHttpClient.checkSuccess(sendBytes(loop, call, client.encodeRequest(loop, call, 1)), call);
+        }
+        scenario.scheduler.runFor(598 * SECOND);
+        List<byte[]> resends =
+                calls.stream().map(call -> client.encodeRequest(loop, call, 2)).toList();
+        scenario.scheduler.runFor(702 * SECOND);
+        machine.wallOffsetMillis -= 702_000;
+
+        List<Reply> replies =
+                List.of(sendBytes(loop, calls.get(0), resends.get(0)), sendBytes(loop, calls.get(1), resends.get(1)));
+
+        assertWriteCounts(1);
+        assertThat(replies).map(Reply::status).containsOnly(503);
+    }
+
+    @Test
+    void followsNoMinorityOfASitesClocks() {
+        for (int site : List.of(Scenario.SITE_B, Scenario.SITE_C)) {
+            scenario.cluster.listSite(site).getLast().wallOffsetMillis += 3_600_000;
+        }
+        for (int count = 0; count < 30; count++) {
+            scenario.scheduler.runFor(SECOND);
+            for (SimulatedMachine machine : scenario.cluster.listSite(SITE_A)) {
+                var catalog =
+                        machine.getProcess().loops.getFirst().getNodeLoop().getCatalog();
+                assertThat(catalog.getOtherSitesWallMillis()).isLessThan(SimulatedProcess.WALL_EPOCH_MILLIS + 300_000);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsWritesWhileTheClockOfOneOtherSiteIsAhead(boolean isThirdSiteDown) {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        for (SimulatedMachine machine : scenario.cluster.listMachines(_ -> true)) {
+            if (machine.site == Scenario.SITE_B) {
+                machine.wallOffsetMillis += 3_600_000;
+            } else if (machine.site == Scenario.SITE_C && isThirdSiteDown) {
+                machine.killProcess(100 * SECOND);
+            }
+        }
+        scenario.scheduler.runFor(30 * SECOND);
+        var client = new SimulatedHttpClient(scenario.cluster);
+        SimulatedLoop loop = scenario.cluster
+                .listMachines(Scenario.selectSite(SITE_A))
+                .getFirst()
+                .getProcess()
+                .loops
+                .getFirst();
+        Call call = client.createCall("TransactWriteItems", TRANSACTION);
+        assertThat(sendBytes(loop, call, client.encodeRequest(loop, call, 1)).status())
+                .isEqualTo(200);
+    }
+
+    private Reply sendBytes(SimulatedLoop loop, Call call, byte[] request) {
+        return scenario.cluster.awaitResult(
+                () -> "no reply to call=" + call,
+                callback -> new SimulatedHttpClient(scenario.cluster).sendRequest(loop, call, request, callback));
+    }
+
+    @Test
+    void replaysACommitToADelayedResendAfterALateCancellation() {
+        sendFirstWrites(0);
+        scenario.scheduler.runFor(650 * SECOND);
+        api.resendContext = new ResendContext(START_SECONDS + 650, 0);
+        for (int count = 0; count < 2; count++) {
+            assertThat(api.sendRequest("CancelTransaction", "{'ClientRequestToken':'token'}")
+                            .path("Revoked")
+                            .asBoolean())
+                    .isTrue();
+        }
+        sendWrites(660, 599, 0);
+        api.resendContext = new ResendContext(START_SECONDS + 660, 0);
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("TransactWriteItems", TRANSACTION)))
+                .as("a reuse of the revoked token")
+                .isEqualTo("TransactionCanceledException");
+        assertWriteCounts(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-300, 300})
+    void appliesATokenAgainThatIsReusedAfterItsWindow(int skewSeconds) {
+        sendFirstWrites(skewSeconds);
+        sendWrites(650, 650 + skewSeconds, 0);
+        assertWriteCounts(2);
+        sendWrites(1_400, 1_249 + skewSeconds, 0);
+        assertWriteCounts(2);
+    }
+
+    @Test
+    void doesNotReportACommittedTokenAsInProgressIfItsLeaderDoesNotAnswer() {
+        Write write = scenario.createTransaction(scenario.createKey(COORDINATOR_SHARD));
+        scenario.commitWrite(SITE_A, write);
+        scenario.dropMessages(Scenario.REPLY);
+        assertThat(scenario.sendOnce(Scenario.SITE_B, write)).isEqualTo(new Result.Unknown());
+    }
+
+    @Test
+    void reportsATokenAsInProgressBeforeItsOutcomeCanHaveBeenReported() {
+        Write write = scenario.createTransaction(scenario.createKey(Scenario.REMOTE_SHARD));
+        scenario.dropMessages(Scenario.PREPARE);
+        scenario.sendUntilFault(Scenario.SITE_B, write, "coordinator.afterBeginAppended", _ -> {});
+        long sendNanos = scenario.scheduler.getNanos();
+        assertThat(scenario.sendOnce(SITE_A, write)).isEqualTo(new Result.InProgress());
+        assertThat(scenario.scheduler.getNanos() - sendNanos).isLessThan(400 * MILLISECOND);
+    }
+
+    @Test
+    void doesNotReportACommittedTokenAsInProgressIfItsCoordinatorLacksAVote() {
+        Write write = scenario.createTransaction(scenario.createKey(Scenario.REMOTE_SHARD));
+        var noticeCount = scenario.countMessages(Scenario.NOTICE);
+        scenario.cluster.network.addFilter((_, _, type, _) ->
+                type == Scenario.VOTE_REPORT && noticeCount.get() > 0 ? MessageFilter.DROP : MessageFilter.PASS);
+        Result firstResult = scenario.sendOnce(Scenario.SITE_B, write);
+        if (!(firstResult instanceof Result.Committed)) {
+            throw new IllegalStateException("firstResult=" + firstResult + ", expected Committed");
+        }
+        assertThat(scenario.sendOnce(SITE_A, write)).isNotEqualTo(new Result.InProgress());
+    }
+
+    private void sendFirstWrites(int skewSeconds) {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        startNanos = scenario.scheduler.getNanos();
+        sendWrites(0, skewSeconds, 0);
+    }
+
+    private void sendWrites(int arrivalSeconds, int signedSeconds, int delayMillis) {
+        scenario.scheduler.runFor(startNanos + arrivalSeconds * SECOND - scenario.scheduler.getNanos());
+        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, delayMillis);
+        api.invocationId = "call";
+        api.sendSuccessfulRequest("UpdateItem", UPDATE.formatted("plain"));
+        api.sendSuccessfulRequest("TransactWriteItems", TRANSACTION);
+    }
+
+    private void assertWriteCounts(int expectedCount) {
+        assertThat(List.of("plain", "transaction"))
+                .map(key -> api.sendRequest("GetItem", "{" + KEY.formatted(key) + "}")
+                        .at("/Item/n/N")
+                        .asInt())
+                .containsExactly(expectedCount, expectedCount);
+    }
+
+    private void assertAppliedOnce(long delayMillis) {
+        String key = scenario.createKey(COORDINATOR_SHARD);
+        Write write = scenario.createTransaction(key);
+        scenario.commitWrite(SITE_A, write);
+        scenario.scheduler.runFor(599 * SECOND + delayMillis * MILLISECOND);
+        // Another write advances the ledger's clock.
+        scenario.commitWrite(SITE_A, scenario.createTransaction(scenario.createKey(COORDINATOR_SHARD)));
+        scenario.scheduler.runFor(SECOND);
+        scenario.commitWrite(SITE_A, write);
+        scenario.assertApplied(key, write);
+    }
+}
