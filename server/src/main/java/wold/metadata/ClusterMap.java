@@ -27,8 +27,7 @@ public record ClusterMap(
         SortedMap<String, AccessKey> accessKeys,
         InheritedTables inheritedTables,
         ExecutedCalls executedCalls,
-        TableDeletions tableDeletions,
-        Upgrade upgrade) {
+        TableDeletions tableDeletions) {
 
     public static ClusterMap createBootstrap(Topology topology, AccessKey initialKey) {
         byte[] description = topology.getNodes().stream()
@@ -47,8 +46,7 @@ public record ClusterMap(
                         Collections.emptySortedMap(),
                         InheritedTables.NONE,
                         ExecutedCalls.NONE,
-                        TableDeletions.NONE,
-                        Upgrade.createFromTopology(Upgrade.BOOTSTRAP_ID, topology))
+                        TableDeletions.NONE)
                 .withAccessKey(initialKey);
     }
 
@@ -62,8 +60,7 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                tableDeletions,
-                upgrade);
+                tableDeletions);
     }
 
     public ClusterMap withMinNextTableId(int minId) {
@@ -76,8 +73,7 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                tableDeletions,
-                upgrade);
+                tableDeletions);
     }
 
     public ClusterMap withTopology(Topology newTopology) {
@@ -90,8 +86,7 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                tableDeletions,
-                upgrade);
+                tableDeletions);
     }
 
     public ClusterMap withTable(TableDefinition table) {
@@ -105,8 +100,7 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                tableDeletions,
-                upgrade);
+                tableDeletions);
     }
 
     public ClusterMap withoutTable(String name) {
@@ -119,8 +113,7 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables.withDeleted(tables.get(name)),
                 executedCalls,
-                tableDeletions,
-                upgrade);
+                tableDeletions);
     }
 
     public ClusterMap withAccessKey(AccessKey key) {
@@ -133,8 +126,7 @@ public record ClusterMap(
                 copyWith(accessKeys, key.id(), key),
                 inheritedTables,
                 executedCalls,
-                tableDeletions,
-                upgrade);
+                tableDeletions);
     }
 
     public ClusterMap withoutAccessKey(String id) {
@@ -147,8 +139,7 @@ public record ClusterMap(
                 copyWithout(accessKeys, id),
                 inheritedTables,
                 executedCalls,
-                tableDeletions,
-                upgrade);
+                tableDeletions);
     }
 
     ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
@@ -161,8 +152,7 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 newCalls,
-                tableDeletions,
-                upgrade);
+                tableDeletions);
     }
 
     public ClusterMap withTableDeletions(TableDeletions newDeletions) {
@@ -175,22 +165,7 @@ public record ClusterMap(
                 accessKeys,
                 inheritedTables,
                 executedCalls,
-                newDeletions,
-                upgrade);
-    }
-
-    public ClusterMap withUpgrade(Upgrade newUpgrade) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                inheritedTables,
-                executedCalls,
-                tableDeletions,
-                newUpgrade);
+                newDeletions);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

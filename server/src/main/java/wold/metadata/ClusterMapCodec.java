@@ -27,8 +27,8 @@ import wold.routing.Topology;
 
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
-    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls}, {@link TableDeletions} or {@link Upgrade}. */
-    private static final int FORMAT_VERSION = 3;
+    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls} or {@link TableDeletions}. Format 3 ends with two varints, which are ignored. */
+    private static final int FORMAT_VERSION = 4;
 
     private static final int REPLICAS_SECTION_INDEX = 3;
 
@@ -83,8 +83,9 @@ public final class ClusterMapCodec {
         return encoded.length - MapSections.splitMap(encoded).sections().get(REPLICAS_SECTION_INDEX).length;
     }
 
+    /** Returns whether a release before 0.3.0, which did not fence revoked keys, wrote {@code encoded}. */
     static boolean hasEarlierFormat(byte[] encoded) {
-        return MapSections.decompressSections(encoded)[0] < FORMAT_VERSION;
+        return MapSections.decompressSections(encoded)[0] < 3;
     }
 
     public static ClusterMap decode(byte[] encoded) {
@@ -121,10 +122,7 @@ public final class ClusterMapCodec {
                                 reader,
                                 source -> new ExecutedCalls.Entry(
                                         source.readLong(), source.readVarlong(), source.readBoolean()))),
-                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader),
-                formatVersion < 3
-                        ? Upgrade.createFromTopology(Upgrade.PENDING_ID, topology)
-                        : new Upgrade(reader.readVarlong(), reader.readVarint()));
+                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader));
     }
 
     private static ByteWriter encodeCatalog(ClusterMap map) {
@@ -140,7 +138,7 @@ public final class ClusterMapCodec {
                         .writeVarint(entry.signedSeconds())
                         .writeBoolean(entry.isFirstAttempt()));
         map.tableDeletions().writeTo(writer);
-        return writer.writeVarint(map.upgrade().id()).writeVarint(map.upgrade().maxInheritedNodeId());
+        return writer;
     }
 
     private static ByteWriter encodeNodeStates(Topology topology) {

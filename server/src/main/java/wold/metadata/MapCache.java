@@ -1,7 +1,6 @@
 package wold.metadata;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import wold.routing.Member;
@@ -18,7 +17,6 @@ public final class MapCache {
     private volatile boolean isBootstrapMapConfirmed;
     private volatile boolean mayHaveUnfencedKey;
     private ObjLongConsumer<AccessKey> revocationListener = (_, _) -> {};
-    private Consumer<ClusterMap> mapListener = _ -> {};
     private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
@@ -51,12 +49,6 @@ public final class MapCache {
     /** {@code listener} gets each key that a new map lacks, and that map's version. */
     public synchronized void setRevocationListener(ObjLongConsumer<AccessKey> listener) {
         revocationListener = listener;
-    }
-
-    /** {@code listener} gets the cached map, and then each new one. */
-    public synchronized void setMapListener(Consumer<ClusterMap> listener) {
-        mapListener = listener;
-        listener.accept(map);
     }
 
     public ClusterMap getMap() {
@@ -134,7 +126,6 @@ public final class MapCache {
                 .forEach(key -> revocationListener.accept(key, version));
         sections = MapSections.splitMap(encoded);
         map = newMap;
-        mapListener.accept(newMap);
         if (mayHaveUnfencedKey && !ClusterMapCodec.hasEarlierFormat(encoded)) {
             mayHaveUnfencedKey = false;
         }

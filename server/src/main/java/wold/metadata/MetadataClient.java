@@ -164,9 +164,7 @@ public final class MetadataClient {
             return;
         }
         long version = currentMap.version() + 1;
-        Upgrade upgrade =
-                currentMap.upgrade().withAssignedId(context.loop().clock().getWallMillis());
-        byte[] encoded = ClusterMapCodec.encode(changedMap.withVersion(version).withUpgrade(upgrade));
+        byte[] encoded = ClusterMapCodec.encode(changedMap.withVersion(version));
         WriteAction action = WriteAction.createPut(encodeItem(version, encoded))
                 .setNames(Items.encode(Map.of("#version", "version")));
         if (currentMap.version() == 0) {

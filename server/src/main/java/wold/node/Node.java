@@ -16,7 +16,6 @@ import wold.metadata.ClusterMap;
 import wold.metadata.MapCache;
 import wold.metadata.MapFiles;
 import wold.metadata.MapStatus;
-import wold.metadata.Upgrade;
 import wold.node.recovery.AttemptQuery;
 import wold.node.recovery.ShardReset;
 import wold.raft.ReplicaStatus;
@@ -59,13 +58,6 @@ public final class Node implements AutoCloseable {
         cache.setRevocationListener((key, version) -> {
             if (key.adminRights()) {
                 environment.witness().recordRevocation(key.computeRevocationHash(), version);
-            }
-        });
-        cache.setMapListener(map -> {
-            if (map.version() > 0 && Upgrade.isAssignedId(map.upgrade().id())) {
-                environment
-                        .witness()
-                        .recordUpgrade(map.upgrade().isAddedNode(identity.self().id()));
             }
         });
         // The operator of a new node needs its status most when it reaches no peer.

@@ -61,8 +61,7 @@ public record MapReset(
         for (Member member : addedMembers) {
             result = MembershipChanges.addNode(result, member).map();
         }
-        return result.withTopology(assignVoters(result.topology()))
-                .withUpgrade(map.upgrade().withRecovery());
+        return result.withTopology(assignVoters(result.topology()));
     }
 
     private boolean isRemoved(NodeEntry node) {

@@ -251,11 +251,6 @@ public final class Lifecycle {
         AppliedState state = row != null ? row : new AppliedState(0, 0, 0, loop.getInitialConfiguration(group.shard));
         RaftLog log = group.log;
         GroupStorage storage = group.storage;
-        // The start of a trusted disk has replaced the identity.
-        long diskIdentity = loop.diskTrust == DiskTrust.TRUSTED
-                ? HardState.UNPROVEN
-                : storage.getHardState().diskIdentity();
-        loop.witness.recordLoadedLog(group.shard, Math.max(log.getLastTerm(), state.term()), diskIdentity);
         CommitWitness.Position witnessed = loop.witness.getPosition(group.shard);
         boolean endsBeforeWitness = log.hasPosition(state.term(), state.index())
                 ? log.compareEnd(witnessed.term(), witnessed.index()) < 0

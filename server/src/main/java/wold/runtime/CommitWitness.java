@@ -1,7 +1,6 @@
 package wold.runtime;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * It also has the latest revocations of admin keys. Any thread may call it.
  */
 public final class CommitWitness {
-    /** A {@link Position}, a {@link ConversionHistory}, the upgrade flags and a checksum. A power of two, so that no record spans two disk sectors. */
+    /** A {@link Position}, padding and a checksum. A power of two, so that no record spans two disk sectors. */
     private static final int RECORD_BYTES = 64;
 
     /** A {@link Position} and a checksum. */
@@ -24,49 +23,18 @@ public final class CommitWitness {
     /** Their records follow those of the shards, and hold a key hash and a map version. */
     private static final int MAX_REVOCATIONS = 1024;
 
-    /** The node has had a cluster map that this data format wrote. */
-    private static final byte UPGRADED_FLAG = 1;
-
-    /** The node was added after that map's upgrade, so no copy from before the upgrade exists. */
-    private static final byte ADDED_NODE_FLAG = 2;
-
     /** Both components are 0 if nothing is recorded. */
     public record Position(long term, long index) {}
 
-    /**
-     * What an earlier release had left outside a data directory when that was converted to this data format.
-     *
-     * @param sequence exceeds that of each earlier conversion on this node
-     * @param markerIdentity the disk identity in that release's marker, or 0
-     * @param format2Records the content of that release's witness file
-     */
-    public record Conversion(long sequence, long markerIdentity, byte[] format2Records) {}
-
-    /**
-     * The conversions of one shard's replica.
-     *
-     * @param sequence that of the latest conversion
-     * @param firstTerm the log's last term at the first conversion, or 0
-     * @param maxTerm the highest last term at any conversion
-     * @param diskIdentity the identity under which the replica was current at the latest conversion
-     */
-    private record ConversionHistory(long sequence, long firstTerm, long maxTerm, long diskIdentity) {}
-
     private final long[] terms;
     private final long[] indexes;
-    private final ConversionHistory[] histories;
     private final SequencedMap<Long, Long> revocationVersionsByKeyHash = new LinkedHashMap<>();
     private final Semaphore revocationSignal = new Semaphore(0);
-    private Conversion conversion = new Conversion(0, 0, new byte[0]);
-    private int upgradeFlags;
-    private boolean isConvertingAddedNode;
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
     public CommitWitness(int groupCount) {
         terms = new long[groupCount];
         indexes = new long[groupCount];
-        histories = new ConversionHistory[groupCount];
-        Arrays.fill(histories, new ConversionHistory(0, 0, 0, 0));
     }
 
     /** Skips the records of {@code encoded} that are damaged or missing. */
@@ -76,9 +44,6 @@ public final class CommitWitness {
             ByteBuffer record = openRecord(encoded, shard, RECORD_BYTES);
             if (record != null) {
                 witness.recordPosition(shard, record.getLong(), record.getLong());
-                witness.histories[shard] =
-                        new ConversionHistory(record.getLong(), record.getLong(), record.getLong(), record.getLong());
-                witness.upgradeFlags |= record.get();
             }
         }
         for (int recordIndex = groupCount; recordIndex < encoded.length / RECORD_BYTES; recordIndex++) {
@@ -93,8 +58,10 @@ public final class CommitWitness {
     /** Records the positions in a witness file of data format 2. */
     public void importFormat2Records(byte[] encoded) {
         for (int shard = 0; shard < terms.length; shard++) {
-            Position position = decodeFormat2Position(encoded, shard);
-            recordPosition(shard, position.term(), position.index());
+            ByteBuffer record = openRecord(encoded, shard, FORMAT_2_RECORD_BYTES);
+            if (record != null) {
+                recordPosition(shard, record.getLong(), record.getLong());
+            }
         }
     }
 
@@ -133,74 +100,6 @@ public final class CommitWitness {
         return revocationVersionsByKeyHash.getOrDefault(keyHash, 0L);
     }
 
-    /** Records that the node has a cluster map with an assigned upgrade id. */
-    public synchronized void recordUpgrade(boolean isAddedNode) {
-        upgradeFlags = UPGRADED_FLAG | (isAddedNode ? ADDED_NODE_FLAG : 0);
-    }
-
-    public synchronized boolean hasRecordedUpgrade() {
-        return upgradeFlags != 0;
-    }
-
-    public synchronized long getNextConversionSequence() {
-        return Arrays.stream(histories)
-                        .mapToLong(ConversionHistory::sequence)
-                        .max()
-                        .orElse(0)
-                + 1;
-    }
-
-    /** Names the conversion that created the data directory, which this start may have to complete. */
-    public synchronized void setConversion(Conversion conversion) {
-        this.conversion = conversion;
-        isConvertingAddedNode =
-                (upgradeFlags & ADDED_NODE_FLAG) != 0 && conversion.sequence() >= getNextConversionSequence();
-    }
-
-    /**
-     * Discards the position of {@code shard} if the cluster has rolled back the upgrade that recorded it. The proof is
-     * that the replica has had a leader on the earlier release since that upgrade, which needs every voter: its log has a
-     * later term, or it has become current under a new disk identity. A copy has neither, even if the earlier release was
-     * started on it. On a node that was added after the upgrade, any entry of the earlier release is the proof for all shards.
-     * Only a shard's first call for each conversion has an effect.
-     *
-     * @param diskIdentity the identity under which the replica was last current; not positive if there is none
-     */
-    public synchronized void recordLoadedLog(int shard, long lastTerm, long diskIdentity) {
-        ConversionHistory history = histories[shard];
-        if (conversion.sequence() <= history.sequence()) {
-            return;
-        }
-        if (isConvertingAddedNode && lastTerm > 0) {
-            isConvertingAddedNode = false;
-            upgradeFlags = UPGRADED_FLAG;
-            for (int discardedShard = 0; discardedShard < terms.length; discardedShard++) {
-                discardPosition(discardedShard);
-            }
-        }
-        // Each upgrade erases the earlier release's marker. Its witness file proves nothing, since a copy can include
-        // it.
-        boolean hasNewIdentity = diskIdentity > 0
-                && diskIdentity != history.diskIdentity()
-                && diskIdentity == conversion.markerIdentity();
-        if (history.firstTerm() == 0) {
-            // Release 0.2.0 keeps the position of a removed replica, so this one is newer than the previous conversion.
-            if (history.sequence() > 0
-                    && hasNewIdentity
-                    && decodeFormat2Position(conversion.format2Records(), shard).index() > 0) {
-                discardPosition(shard);
-            }
-            long term = Math.max(lastTerm, terms[shard]);
-            histories[shard] = new ConversionHistory(conversion.sequence(), term, term, diskIdentity);
-            return;
-        }
-        if (lastTerm > (hasNewIdentity ? history.firstTerm() : history.maxTerm())) {
-            discardPosition(shard);
-        }
-        histories[shard] = new ConversionHistory(
-                conversion.sequence(), history.firstTerm(), Math.max(lastTerm, history.maxTerm()), diskIdentity);
-    }
-
     public byte[] encodeRecords() {
         ByteBuffer buffer;
         synchronized (this) {
@@ -212,15 +111,7 @@ public final class CommitWitness {
                         .putLong(entry.getValue());
             }
             for (int shard = 0; shard < terms.length; shard++) {
-                ConversionHistory history = histories[shard];
-                buffer.position(shard * RECORD_BYTES)
-                        .putLong(terms[shard])
-                        .putLong(indexes[shard])
-                        .putLong(history.sequence())
-                        .putLong(history.firstTerm())
-                        .putLong(history.maxTerm())
-                        .putLong(history.diskIdentity())
-                        .put((byte) upgradeFlags);
+                buffer.position(shard * RECORD_BYTES).putLong(terms[shard]).putLong(indexes[shard]);
             }
         }
         int bodyBytes = RECORD_BYTES - Integer.BYTES;
@@ -228,18 +119,6 @@ public final class CommitWitness {
             buffer.putInt(offset + bodyBytes, computeChecksum(buffer.array(), offset, bodyBytes));
         }
         return buffer.array();
-    }
-
-    /** Keeps only what the earlier release has witnessed. */
-    private void discardPosition(int shard) {
-        Position format2Position = decodeFormat2Position(conversion.format2Records(), shard);
-        terms[shard] = format2Position.term();
-        indexes[shard] = format2Position.index();
-    }
-
-    private static Position decodeFormat2Position(byte[] encoded, int shard) {
-        ByteBuffer record = openRecord(encoded, shard, FORMAT_2_RECORD_BYTES);
-        return record == null ? new Position(0, 0) : new Position(record.getLong(), record.getLong());
     }
 
     /** Returns null if the record is damaged or missing. */

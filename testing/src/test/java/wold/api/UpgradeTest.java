@@ -22,7 +22,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,10 +72,11 @@ class UpgradeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void upgradesUnchangedCopiesAgainOnlyWithoutTheLaterWitnesses(int dataFormat) throws Exception {
+    void upgradesRestoredCopiesOnlyAfterARollback(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
             extractArchive(dataFormat);
+            runShell("mkdir copies && cp -r --parents ?0/data copies");
             try (LocalCluster _ = LocalCluster.start(directory, LocalClusterOptions.DEFAULT)) {
                 // A witness is written twice a second.
                 Thread.sleep(2_000);
@@ -89,40 +89,44 @@ class UpgradeTest {
             startAndAssertStatus(status ->
                     !status.isServing() && status.formatText().contains("cannot prove that every commit survives"));
 
-            runShell("rm -r ?0/data ?0/*.witness");
-            extractArchive(dataFormat);
-            startAndAssertStatus(ClusterStatus::isSettled);
+            // No marker survives, as after a reboot, and each round repeats the terms of the previous one.
+            for (int rollbackCount = 0; rollbackCount < 2; rollbackCount++) {
+                runShell("rm -r ?0/data && cp -r copies/?0 .");
+                rollBackCluster();
+                startAndAssertStatus(ClusterStatus::isSettled);
+            }
         }
     }
 
-    @Test
-    void ignoresTheMapOfANodeThatWasAddedBeforeARollback() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {2})
+    void refusesANodeThatWasAddedBeforeARollback(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
-            extractArchive(2);
+            extractArchive(dataFormat);
             runShell("mkdir copies && cp -r --parents ?0/data copies");
             try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
                     DynamoDbClient client = createClient(cluster.getClusterFile())) {
                 client.deleteTable(request -> request.tableName("events"));
                 cluster.addNode("b");
             }
-            runShell("rm -r ?0/data ?0/*.witness && cp -r copies/?0 .");
-
+            runShell("rm -r ?0/data && cp -r copies/?0 . && cp cluster.toml outdated.toml");
+            rollBackCluster();
             try (LocalCluster cluster = LocalCluster.open(directory);
                     AdminClient admin = new AdminClient(cluster.getClusterFile());
                     DynamoDbClient client = createClient(cluster.getClusterFile())) {
-                cluster.getClusterFile().nodes().forEach(node -> cluster.launchNode(node.name(), false));
-                Predicate<ClusterStatus.NodeView> isAbandoned = view -> view.report() != null
-                        && String.valueOf(view.report().unreadyReason()).contains("rolled back");
-                while (!ClusterStatus.fetchStatus(admin).nodes().stream()
-                        .allMatch(isAbandoned.or(ClusterStatus.NodeView::isReady))) {
-                    Thread.sleep(200);
-                }
-                assertThat(client.listTables().tableNames()).contains("events");
-                assertThat(ClusterStatus.fetchStatus(admin).nodes())
-                        .filteredOn(isAbandoned)
-                        .extracting(view -> view.node().name())
-                        .containsExactly("b1");
+                assertThatThrownBy(() -> cluster.startNode("b1")).hasMessageContaining("belongs to cluster_id=");
+
+                runShell("sed -i s/cluster.toml/outdated.toml/ b1/node.toml");
+                List.of("b1", "a0").forEach(cluster::startNode);
+                assertThatThrownBy(() -> ClusterStatus.fetchStatus(admin))
+                        .hasMessageContaining("differ in their cluster_id");
+                cluster.killNode("b1");
+                Files.delete(cluster.getMarkerFile("b1"));
+
+                runShell("sed -i s/outdated.toml/cluster.toml/ b1/node.toml && rm -r b1/data");
+                cluster.startNodes(false);
+                assertThat(readEventsAndCheckBalances(client)).containsAll(readLines("committed.txt"));
             }
         }
     }
@@ -160,6 +164,11 @@ class UpgradeTest {
                 }
             }
         }
+    }
+
+    private void rollBackCluster() {
+        assertThat(Main.createCommandLine().execute("cluster", "rollback", "--dir=" + directory))
+                .isZero();
     }
 
     private int runCommand(StringWriter log, String... arguments) {

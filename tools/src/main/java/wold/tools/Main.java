@@ -14,6 +14,7 @@ import wold.tools.command.ClusterCommand;
 import wold.tools.command.DemoCommand;
 import wold.tools.command.DeployCommand;
 import wold.tools.command.KeyCommand;
+import wold.tools.command.RollbackCommand;
 import wold.tools.command.ServerCommand;
 import wold.tools.command.StatusPageCommand;
 import wold.tools.command.TableCommand;
@@ -38,6 +39,7 @@ import wold.tools.command.TransactionCommand;
             ClusterCommand.class,
             ServerCommand.class,
             DeployCommand.class,
+            RollbackCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             BenchCommand.class,

@@ -99,7 +99,7 @@ public record NodeConfig(
         return markerDirectory.resolve(formatFileName("marker"));
     }
 
-    /** No earlier release knows this name, so starting one cannot erase the witness. */
+    /** Release 0.3.0 shares this file. Release 0.2.0, whose start would erase it, has another name. */
     public Path getWitnessFile() {
         return witnessDirectory.resolve(formatFileName("format3.witness"));
     }

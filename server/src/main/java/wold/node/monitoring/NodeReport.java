@@ -20,6 +20,7 @@ import wold.transaction.support.TransactionStatistics;
 /**
  * The response of {@code DescribeNode}. Counts run from {@code startMillis}, the start of the process.
  *
+ * @param clusterId null before release 0.4.0
  * @param unreadyReason null if the node is ready
  * @param ledShards the shards that this node serves as leader
  * @param latencyMicros a compressed HdrHistogram of all requests
@@ -27,6 +28,7 @@ import wold.transaction.support.TransactionStatistics;
  */
 public record NodeReport(
         int id,
+        @Nullable String clusterId,
         long startMillis,
         @Nullable String unreadyReason,
         boolean warmingUp,
@@ -65,6 +67,7 @@ public record NodeReport(
         NodeStatus status = snapshot.status();
         return new NodeReport(
                 status.self().id(),
+                snapshot.clusterId(),
                 ManagementFactory.getRuntimeMXBean().getStartTime(),
                 snapshot.findUnhealthyReason(),
                 snapshot.warmingUp(),

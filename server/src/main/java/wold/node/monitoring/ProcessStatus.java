@@ -16,13 +16,13 @@ import wold.transport.TransportCounters;
 
 /** The state of a node's process at one moment. {@code certificate} is null without TLS. */
 public record ProcessStatus(
+        String clusterId,
         NodeStatus status,
         List<GatewayStatistics> gateways,
         boolean starting,
         boolean warmingUp,
         boolean draining,
         boolean refusedAsRemoved,
-        boolean upgradeAbandoned,
         long loopIterationCount,
         long loopLagNanos,
         int peerConnectionCount,
@@ -34,10 +34,6 @@ public record ProcessStatus(
     public @Nullable String findUnreadyReason() {
         if (draining) {
             return "shutting down";
-        }
-        if (upgradeAbandoned) {
-            return "not a member of the cluster: it was added during an upgrade that was rolled back;"
-                    + " use an empty data directory, and delete its witness file";
         }
         if (refusedAsRemoved) {
             return "not a member of the cluster: its id was removed; use a new id and an empty data directory";

@@ -24,16 +24,11 @@ import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
 import wold.runtime.CommitWitness;
-import wold.runtime.Disk;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
-import wold.runtime.Versions;
 import wold.storage.FileStorage;
 import wold.storage.environment.ClusterIdFile;
-import wold.storage.environment.ConversionFile;
-import wold.storage.environment.OwnerFile;
 import wold.storage.file.Directories;
-import wold.storage.file.MappedMarker;
 import wold.transport.netty.InjectedConditions;
 import wold.transport.netty.PeerIdentity;
 import wold.transport.netty.TcpNetwork;
@@ -117,8 +112,6 @@ final class NodeFactory {
                     config.dataDirectory(),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
 
-            // Opening the storage clears a marker of release 0.1.0, which has no seal.
-            long markerIdentity = MappedMarker.readDiskIdentity(config.getMarkerFile());
             var storage = FileStorage.createEnvironment(
                     config.dataDirectory(),
                     config.getMarkerFile(),
@@ -133,26 +126,11 @@ final class NodeFactory {
                     config.getFormat2WitnessFile(),
                     config.identity().shardCount() + 1);
             CommitWitness witness = witnessFile.witness;
-            if (readDataFormat(config, storage.disk()) < Versions.DATA_FORMAT) {
-                ConversionFile.writeConversion(
-                        storage.disk(),
-                        new CommitWitness.Conversion(
-                                witness.getNextConversionSequence(),
-                                Math.max(0, markerIdentity),
-                                witnessFile.format2Records));
-            }
             var node = new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
             ClusterIdFile.writeClusterId(storage.disk(), config.cluster().clusterId());
-            ConversionFile.readConversion(storage.disk()).ifPresent(witness::setConversion);
-            // After a rollback, release 0.2.0 would refuse a copy that is older than this file.
             Files.deleteIfExists(config.getFormat2WitnessFile());
             network.setMembershipCheck(
                     identity -> findMembershipConflict(node.getMap().topology(), identity));
-            network.setUpgradeCheck(new UpgradeFence(
-                    config.identity().self().id(),
-                    node::getMap,
-                    witness.hasRecordedUpgrade(),
-                    contexts.getFirst().clock()));
             return node;
         } catch (IllegalStateException exception) {
             throw new StartupException(
@@ -163,21 +141,7 @@ final class NodeFactory {
         }
     }
 
-    private static int readDataFormat(NodeConfig config, Disk disk) {
-        try {
-            OwnerFile.Content owner = OwnerFile.readContent(
-                    disk, formatFingerprint(config), config.identity().self().id());
-            return owner == null ? Versions.DATA_FORMAT : owner.dataFormat();
-        } catch (StorageException exception) {
-            if (exception.getKind() != StorageException.Kind.CORRUPT) {
-                throw exception;
-            }
-            // The storage formats a damaged directory again.
-            return Versions.DATA_FORMAT;
-        }
-    }
-
-    private static String formatFingerprint(NodeConfig config) {
+    static String formatFingerprint(NodeConfig config) {
         return HexFormat.of().toHexDigits(config.identity().createBootstrapMap().clusterId());
     }
 

@@ -26,17 +26,16 @@ final class WitnessFile {
     private final Path path;
 
     final CommitWitness witness;
-    final byte[] format2Records;
 
     private boolean hasUnsyncedWrite;
 
-    /** Imports {@code format2Path}, the file of release 0.2.0, if it exists. That file can then be deleted. */
+    /** Imports {@code format2Path}, the file of release 0.2.0, if it exists. */
     WitnessFile(Path path, Path format2Path, int groupCount) throws IOException {
         this.path = path;
         Directories.createDirectories(path.toAbsolutePath().resolveSibling(""));
         FileChannel.open(path, CREATE, WRITE).close();
         witness = CommitWitness.decodeRecords(groupCount, Files.readAllBytes(path));
-        format2Records = Files.notExists(format2Path) ? new byte[0] : Files.readAllBytes(format2Path);
+        byte[] format2Records = Files.notExists(format2Path) ? new byte[0] : Files.readAllBytes(format2Path);
         if (format2Records.length > 0) {
             witness.importFormat2Records(format2Records);
             // The previous process may have crashed before its sync.

@@ -48,8 +48,6 @@ public record RecoveredDisk(
                     Format1Converter.convertStore(context);
                 }
                 if (owner.dataFormat() < Versions.DATA_FORMAT) {
-                    // An earlier release does not update this file, which can remain from a rolled-back upgrade.
-                    disk.deleteFile(SyncedSequenceFile.NAME);
                     // From here on, an earlier release refuses the directory.
                     OwnerFile.write(disk, clusterId, loop.nodeId(), owner.lineage());
                 }

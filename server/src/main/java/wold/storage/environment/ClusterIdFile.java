@@ -30,7 +30,7 @@ public final class ClusterIdFile {
     /** Runs after the disk has been formatted, and before any replica uses it. */
     public static void writeClusterId(Disk disk, String clusterId) {
         if (readClusterId(disk) == null) {
-            EnvelopeFile.writeBody(disk, NAME, Envelope.begin(VERSION).writeBytes(clusterId.getBytes(UTF_8)));
+            replaceClusterId(disk, clusterId);
         } else {
             // The process that wrote it may have crashed before its sync.
             try (Disk.File file = disk.openFile(NAME)) {
@@ -39,7 +39,12 @@ public final class ClusterIdFile {
         }
     }
 
-    private static @Nullable String readClusterId(Disk disk) {
+    public static void replaceClusterId(Disk disk, String clusterId) {
+        EnvelopeFile.writeBody(disk, NAME, Envelope.begin(VERSION).writeBytes(clusterId.getBytes(UTF_8)));
+    }
+
+    /** Returns null if the file is missing or damaged. */
+    public static @Nullable String readClusterId(Disk disk) {
         ByteReader body = EnvelopeFile.readBody(disk, NAME, VERSION, MAX_BYTES);
         return body == null ? null : new String(body.readBytes(), UTF_8);
     }

@@ -54,21 +54,6 @@ public final class MappedMarker implements Marker {
         }
     }
 
-    /** Returns the identity in {@code file} without checking its seal, or 0 if the file is missing or unreadable. */
-    public static long readDiskIdentity(Path file) {
-        if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-            return 0;
-        }
-        try (Arena arena = Arena.ofConfined();
-                FileChannel channel = FileChannel.open(file, READ, LinkOption.NOFOLLOW_LINKS)) {
-            MappedMarker marker = createTransient(arena);
-            channel.read(marker.memory.asByteBuffer());
-            return marker.getDiskIdentity();
-        } catch (IOException _) {
-            return 0;
-        }
-    }
-
     /** Returns an empty marker without a file, which ends with the process. */
     static MappedMarker createTransient(Arena arena) {
         return new MappedMarker(arena.allocate(BYTES, Long.BYTES));

@@ -10,10 +10,8 @@ import wold.codec.DecodingException;
  * The first frame in each direction of a connection. Every protocol version has the fields through {@code receiverId}.
  *
  * @param refusal why the sender refuses the receiver, or empty
- * @param upgradeId the sender's {@link UpgradeCheck#getUpgradeId}
  */
-record Handshake(
-        int protocolVersion, String clusterId, PeerIdentity sender, int receiverId, String refusal, long upgradeId) {
+record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int receiverId, String refusal) {
     static final int MAX_BYTES = 4096;
     private static final int MAGIC = 0x574F4C44;
 
@@ -28,7 +26,6 @@ record Handshake(
                 .writeBytes(sender.address().getBytes(UTF_8))
                 .writeVarint(receiverId)
                 .writeBytes(refusal.getBytes(UTF_8))
-                .writeLong(upgradeId)
                 .toByteArray();
     }
 
@@ -42,8 +39,7 @@ record Handshake(
                 readText(reader),
                 new PeerIdentity(reader.readVarint(), readText(reader), readText(reader), readText(reader)),
                 reader.readVarint(),
-                reader.hasRemaining() ? readText(reader) : "",
-                reader.hasRemaining() ? reader.readLong() : 0);
+                reader.hasRemaining() ? readText(reader) : "");
     }
 
     private static String readText(ByteReader reader) {

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wold.metadata.Upgrade;
 import wold.node.config.LoopTiming;
 import wold.runtime.Network;
 import wold.runtime.Versions;
@@ -126,42 +125,6 @@ class TcpNetworkTest {
         assertThat(refused.failedNodeIds.take()).isEqualTo(1);
         assertThat(refused.network.isRefusedAsRemoved()).isEqualTo(isRemoved);
         assertThat(member.network.isRefusedAsRemoved()).isFalse();
-    }
-
-    @Test
-    void refusesNodeOfAnAbandonedUpgrade() throws InterruptedException {
-        Peer member = new Peer(1);
-        Peer added = new Peer(UpgradeFenceTest.ADDED_ID);
-        member.network.setUpgradeCheck(UpgradeFenceTest.createFence(1, () -> 200));
-        added.network.setUpgradeCheck(UpgradeFenceTest.createFence(added.nodeId, () -> 100));
-        added.registerPeer(member);
-        added.sendFrame(Network.PROBE_POOL, 1, (byte) 1);
-        assertThat(added.failedNodeIds.poll(10, SECONDS)).isEqualTo(1);
-        assertThat(member.arrivals).isEmpty();
-        assertThat(added.network.isUpgradeAbandoned()).isTrue();
-        assertThat(member.network.isUpgradeAbandoned()).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {100, 200})
-    void checksUpgradeIdThatChangesAfterTheHandshake(long newUpgradeId) throws InterruptedException {
-        Peer receiver = new Peer(1);
-        Peer sender = new Peer(2);
-        var upgradeId = new AtomicReference<>(Upgrade.PENDING_ID);
-        receiver.network.setUpgradeCheck(UpgradeFenceTest.createFence(1, () -> 200));
-        sender.network.setUpgradeCheck(UpgradeFenceTest.createFence(2, upgradeId::get));
-        sender.registerPeer(receiver);
-        sender.sendFrame(Network.PROBE_POOL, 1, (byte) 1);
-        assertThat(receiver.arrivals.take().frame()).containsExactly(1);
-        upgradeId.set(newUpgradeId);
-        sender.sendFrame(Network.PROBE_POOL, 1, (byte) 2);
-        if (newUpgradeId == 200) {
-            assertThat(receiver.arrivals.take().frame()).containsExactly(2);
-            assertThat(sender.failedNodeIds).isEmpty();
-        } else {
-            assertThat(sender.failedNodeIds.poll(10, SECONDS)).isEqualTo(1);
-            assertThat(receiver.arrivals).isEmpty();
-        }
     }
 
     @Test

@@ -11,7 +11,7 @@ import wold.raft.TestCluster;
 import wold.raft.TestNode;
 import wold.runtime.CommitWitness;
 
-/** Disks return to copies from before an upgrade, while the witnesses of that upgrade stay. */
+/** A disk returns to a copy from before an upgrade without a rollback, so the witness of that upgrade still applies. */
 class UpgradeRollbackTest {
     private TestCluster cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
 
@@ -27,44 +27,6 @@ class UpgradeRollbackTest {
 
         assertThat(cluster.findLeader(0)).isNull();
         assertThat(cluster.getNode(2).getStatus(0).waitReason()).isEqualTo(WaitReason.LOST_DISKS);
-    }
-
-    @Test
-    void upgradeServesAfterTheEarlierReleaseHasServedTheCopies() {
-        stopAndCopyDisks();
-        upgradeAndCommit(1, 2, 3);
-        rollBackAndServe(1);
-        upgradeNodes(1, 2, 3);
-        assertThat(cluster.isEveryShardServedBy(1, 2, 3)).isTrue();
-    }
-
-    @Test
-    void upgradeServesAfterASecondRollbackToTheSameCopies() {
-        stopAndCopyDisks();
-        for (int count = 1; count <= 2; count++) {
-            upgradeAndCommit(1, 2, 3);
-            rollBackAndServe(count);
-        }
-        upgradeNodes(1, 2, 3);
-        assertThat(cluster.isEveryShardServedBy(1, 2, 3)).isTrue();
-    }
-
-    private void rollBackAndServe(long diskIdentity) {
-        List<CommitWitness> witnesses =
-                cluster.nodes.stream().map(node -> node.witness).toList();
-
-        // The same seed recreates the copies, with a history checker that has not seen the discarded terms.
-        cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
-        List<FakeStorage.Disk> copies = stopAndCopyDisks();
-        // Release 0.1.0 neither reads nor writes the witnesses.
-        for (TestNode node : cluster.nodes) {
-            node.replaceDisk(copies.get(node.nodeId - 1));
-            node.disk.identity = diskIdentity;
-            node.start();
-        }
-        cluster.runFor(20_000);
-        cluster.nodes.forEach(TestNode::crash);
-        cluster.nodes.forEach(node -> node.witness = witnesses.get(node.nodeId - 1));
     }
 
     private List<FakeStorage.Disk> stopAndCopyDisks() {
@@ -85,8 +47,6 @@ class UpgradeRollbackTest {
         for (int nodeId : nodeIds) {
             TestNode node = cluster.getNode(nodeId);
             node.witness = CommitWitness.decodeRecords(1, node.witness.encodeRecords());
-            node.witness.setConversion(new CommitWitness.Conversion(
-                    node.witness.getNextConversionSequence(), node.disk.identity, new byte[0]));
             node.start();
         }
         cluster.runFor(20_000);

@@ -62,6 +62,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     public static ClusterStatus fetchStatus(AdminClient client) {
         List<ClusterFile.Node> listedNodes = client.getClusterFile().nodes();
         List<NodeView> nodes = new ArrayList<>(fetchNodes(client, listedNodes.stream()));
+        checkClusterIds(nodes);
         ClusterReport placement = fetchPlacement(client, nodes);
         if (placement != null) {
             Set<Integer> listedIds =
@@ -73,7 +74,25 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                             .map(node -> new ClusterFile.Node(
                                     node.id(), node.name(), node.site(), node.endpoint(), null, null, false))));
         }
+        checkClusterIds(nodes);
         return new ClusterStatus(nodes, placement);
+    }
+
+    /** A node that missed a rollback accepts the same access keys, and its map and logs can appear to be the newest. */
+    private static void checkClusterIds(List<NodeView> nodes) {
+        Map<String, List<String>> namesByClusterId = new TreeMap<>();
+        for (NodeView view : nodes) {
+            if (view.report() != null && view.report().clusterId() != null) {
+                namesByClusterId
+                        .computeIfAbsent(view.report().clusterId(), _ -> new ArrayList<>())
+                        .add(view.node().name());
+            }
+        }
+        if (namesByClusterId.size() > 1) {
+            throw new CommandException(
+                    "the nodes differ in their cluster_id; stop those whose cluster.toml is outdated: "
+                            + namesByClusterId);
+        }
     }
 
     private static List<NodeView> fetchNodes(AdminClient client, Stream<ClusterFile.Node> nodes) {

@@ -14,7 +14,7 @@ final class ConfigFiles {
 
     static String formatCluster(ClusterConfig config) {
         StringBuilder text = new StringBuilder(
-                "# The same on every node. cluster_id, shards, replicas and the founders never change.\n");
+                "# The same on every node. Never edit cluster_id, shards, replicas or the founders.\n");
         appendEntry(text, "cluster_id", config.clusterId());
         appendEntry(text, "region", config.region());
         appendEntry(text, "shards", config.shardCount());

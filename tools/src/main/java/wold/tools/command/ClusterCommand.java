@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterBootstrap;
 import wold.tools.cluster.ClusterDirectory;
+import wold.tools.cluster.ClusterRollback;
 import wold.tools.cluster.ClusterStatus;
 import wold.tools.cluster.DisasterRecovery;
 import wold.tools.cluster.LocalCluster;
@@ -19,7 +20,7 @@ import wold.tools.cluster.MembershipCommands;
 @Command(
         name = "cluster",
         description =
-                "Run a three-site cluster on this machine; found, status, remove-node and recover also serve a deployed one.",
+                "Run a three-site cluster on this machine; found, status, remove-node, recover and rollback also serve a deployed one.",
         subcommands = ClusterStartCommand.class)
 public final class ClusterCommand {
     /** Exit code 2 denotes a usage error. */
@@ -126,6 +127,13 @@ public final class ClusterCommand {
         var options = new DisasterRecovery.Options(
                 acceptsDataLoss, Objects.requireNonNullElse(keyIds, List.of()), skipsTokenWait);
         return DisasterRecovery.recoverCluster(new ClusterDirectory(directory.path), options, Thread::sleep);
+    }
+
+    @Command(
+            name = "rollback",
+            description = "Give the stopped cluster a new cluster_id, to return to the copies from before an upgrade.")
+    void rollBackCluster(@Mixin DirectoryOption directory) {
+        System.out.println(new ClusterRollback(new ClusterDirectory(directory.path)).rollBackCluster());
     }
 
     @Command(name = "add-node", description = "Start a new node. Replicas then move to it.")

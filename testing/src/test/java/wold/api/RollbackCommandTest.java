@@ -1,0 +1,127 @@
+package wold.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wold.node.config.NodeConfig;
+import wold.runtime.Versions;
+import wold.storage.environment.ClusterIdFile;
+import wold.storage.environment.OwnerFile;
+import wold.storage.file.FileDisk;
+import wold.storage.format.Envelope;
+import wold.tools.Main;
+import wold.tools.cluster.FreePorts;
+
+/** Rolls back a deployed cluster, none of whose nodes runs. */
+class RollbackCommandTest {
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void deployCluster() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n");
+        assertThat(runCommand(
+                        "deploy",
+                        "--hosts=" + hosts,
+                        "--dir=" + directory.resolve("out"),
+                        "--base-port=" + FreePorts.findRange(2),
+                        "--data-directory=" + directory.resolve("data")))
+                .isEmpty();
+    }
+
+    @Test
+    void bindsTheSameCopyToANewIdInEachRollback() throws IOException {
+        String originalId = readConfig().cluster().clusterId();
+        Path clusterFile = getConfigFile().resolveSibling("cluster.toml");
+        String originalText = Files.readString(clusterFile);
+        for (int rollbackCount = 0; rollbackCount < 2; rollbackCount++) {
+            String previousId = readConfig().cluster().clusterId();
+            writeDataDirectory(3, originalId);
+            assertThat(rollBackNode()).contains("wold cluster rollback");
+            assertThat(readStoredId()).isEqualTo(originalId);
+
+            rollBackCluster();
+            assertThat(rollBackNode()).isEmpty();
+            String clusterId = readConfig().cluster().clusterId();
+            assertThat(readStoredId()).isEqualTo(clusterId).isNotIn(originalId, previousId);
+            assertThat(clusterFile).hasContent(originalText.replace(originalId, clusterId));
+            Files.createFile(readConfig().getWitnessFile());
+        }
+    }
+
+    @Test
+    void refusesADirectoryThatWasNotRestored() throws IOException {
+        String originalId = readConfig().cluster().clusterId();
+        writeDataDirectory(Versions.DATA_FORMAT, originalId);
+        rollBackCluster();
+        assertThat(rollBackNode()).contains("has no data of an earlier release");
+        assertThat(readStoredId()).isEqualTo(originalId);
+    }
+
+    @Test
+    void refusesACopyOfAnotherCluster() throws IOException {
+        writeDataDirectory(3, "other");
+        rollBackCluster();
+        assertThat(rollBackNode()).contains("the copy's cluster_id=other");
+        assertThat(readStoredId()).isEqualTo("other");
+    }
+
+    private void writeDataDirectory(int dataFormat, String clusterId) throws IOException {
+        NodeConfig config = readConfig();
+        try (FileDisk disk = FileDisk.open(config.dataDirectory())) {
+            OwnerFile.write(
+                    disk,
+                    HexFormat.of()
+                            .toHexDigits(config.identity().createBootstrapMap().clusterId()),
+                    1,
+                    1);
+            ClusterIdFile.replaceClusterId(disk, clusterId);
+        }
+        Path ownerFile = config.dataDirectory().resolve("state/owner");
+        byte[] owner = Files.readAllBytes(ownerFile);
+        Files.write(
+                ownerFile,
+                Envelope.appendChecksum(
+                        Envelope.begin(dataFormat).writeRaw(owner, 1, owner.length - 1 - Integer.BYTES)));
+    }
+
+    private @Nullable String readStoredId() {
+        try (FileDisk disk = FileDisk.open(readConfig().dataDirectory())) {
+            return ClusterIdFile.readClusterId(disk);
+        }
+    }
+
+    private Path getConfigFile() {
+        return directory.resolve("out/hosts/127.0.0.1/a0.toml");
+    }
+
+    private NodeConfig readConfig() {
+        return NodeConfig.readFile(getConfigFile());
+    }
+
+    private void rollBackCluster() {
+        assertThat(runCommand("cluster", "rollback", "--dir=" + directory.resolve("out")))
+                .isEmpty();
+    }
+
+    private String rollBackNode() {
+        return runCommand("rollback", "--config=" + getConfigFile());
+    }
+
+    /** Returns the standard error, which is empty if and only if the command succeeded. */
+    private static String runCommand(String... arguments) {
+        var errors = new StringWriter();
+        int exitCode = Main.createCommandLine().setErr(new PrintWriter(errors)).execute(arguments);
+        assertThat(exitCode).as("%s", errors).isEqualTo(errors.toString().isEmpty() ? 0 : 1);
+        return errors.toString();
+    }
+}
