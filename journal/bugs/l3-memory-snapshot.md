@@ -68,7 +68,34 @@ the vote to the candidate, which had been cut off, and whose log then replaced t
 
 **Cost.** One clock read for such a read. After a silence of 2 s, it waits for the leader's own confirmation.
 
-**Simulator seeds** 2,961,507 and 3,000,542 fail on 99e8153. Within 4 ms of its restore, a process answers with a write that the cluster does not have. Both traces show
-the open case of a crash directly after the snapshot: the process had received the write's entries, and completed their sync only after the restore.
-Seed 3,720,447, one of 40,000 on 9217d95, has the same symptom.
-So has seed 3,962,376, one of 100,000 on f988f51, with a read.
+## The simulator's fault drew the undetectable crash
+
+**Symptom.** Within 4 ms of its restore, a process answers with a write that the cluster does not have: seeds 2,961,507 and 3,000,542 on 99e8153,
+3,720,447 (one of 40,000) on 9217d95, and 3,962,376 (one of 100,000) on f988f51 and f33c1e6.
+
+**Cause,** from the trace of the last seed. Follower b2 had received an entry and the leader's sync report. Its own sync was due when the snapshot was taken.
+The simulator cannot copy a process, so it suspends that one and starts a successor on a copy of the disk, which is a crash. The leader was isolated at the same instant,
+with its append to c4 in flight. The successor and c4 elected a leader and replaced the entry. The restored process completed its sync, inferred the commit, and answered.
+
+**No change of the system was found.** The restored process acts before it reads any message, on a restored clock, so it cannot differ from one that was never saved.
+
+| design | why not |
+| --- | --- |
+| Followers infer no commits | A restored leader that holds an acknowledgement does the same. Clients of two sites would wait half a round trip longer |
+| The successor assumes that its predecessor committed more than the disk holds | After every process crash it would wait for all members, so a crash during a site's outage would stop its shards |
+| Write each entry to the page cache on arrival | The snapshot can hold it in a socket buffer |
+
+**Change of the fault.** The [fault model](../../docs/guarantees.md) excludes a crash directly after a snapshot, and a real snapshot involves none. `MemorySnapshotFault` now postpones the
+snapshot in steps of 10 ms while the machine has unsynced input, and the site that will be isolated has an entry of its shards that the third site lacks.
+Unlike the 50 ms of silence above, this stops no traffic, and leaves all other unsynced entries and votes in the snapshot. No check has changed, and
+`restoredFollowerDoesNotCommitAReplacedEntry` still scripts the excluded case.
+
+With the fault drawn by every eligible seed from 5,000,000:
+
+| build | seeds | snapshots | postponed | failed seeds: old fault | new fault |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 600 | 260 | 7 | 0 | 0 |
+| Mutation `ROLLBACK_DETECTION` | 150 | 66 | 2 | 56 | 56 |
+| Mutation `LEADER_ECHO_AFTER_SILENCE` | 300 | 139 | 4 | 22 | 22 |
+
+Seed 3,962,376 keeps its schedule up to the snapshot, which is postponed by 10 ms, and passes.

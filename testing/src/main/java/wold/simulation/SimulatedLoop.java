@@ -53,6 +53,11 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
         return gateway;
     }
 
+    /** Returns whether a crash would lose received frames or log records. */
+    public boolean hasUnsyncedInput() {
+        return !tasks.isEmpty() || getNodeLoop().getStorage().getUnsyncedBytes() > 0;
+    }
+
     boolean ownsShard(int shard) {
         return shard % process.loops.size() == loopIndex;
     }
