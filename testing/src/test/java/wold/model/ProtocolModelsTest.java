@@ -63,7 +63,14 @@ class ProtocolModelsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"HALF_OF_THE_WEIGHT_IS_LOST", "FOUNDING_NEEDS_AN_ORDER", "RESET_IN_AN_UNUSED_GENERATION"})
+    @EnumSource(
+            names = {
+                "HALF_OF_THE_WEIGHT_IS_LOST",
+                "BOOTSTRAP_NEEDS_AN_ORDER",
+                "RESET_IN_AN_UNUSED_GENERATION",
+                "LEADER_COUNTS_AFTER_SYNC",
+                "SERVE_AFTER_SYNC"
+            })
     void failsAScenarioWithoutARecoveryRule(ReplicaModel.Rule rule) {
         assertThat(ReplicaModel.runScenarios("without " + rule, EnumSet.complementOf(EnumSet.of(rule))))
                 .isFalse();

@@ -154,6 +154,7 @@ public final class FaultDriver {
             }
             case QUORUM_SWITCH -> switchQuorum(machine.site, durationNanos);
             case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
+            case CRASH_WITH_UNSYNCED_LOG -> crashWithUnsyncedLog(machine, durationNanos);
             case FULL_DISK -> drawGroup(machine).forEach(target -> fillDisk(target, durationNanos));
             case FAILED_SYNC -> machine.disk.failNextSync = mayLoseMarker(machine);
             case OLD_DISK -> copyOrRestoreDisk(machine, durationNanos);
@@ -296,6 +297,25 @@ public final class FaultDriver {
     private void slowDownDisk(SimulatedMachine machine, long durationNanos) {
         machine.maxDiskLatencyNanos = scheduler.drawLogUniform(5 * MILLISECOND, 800 * MILLISECOND);
         scheduleRepair(2 * durationNanos, () -> machine.maxDiskLatencyNanos = SimulatedMachine.NORMAL_DISK_NANOS);
+    }
+
+    /** The followers get ahead of this machine's disk. It then loses its unsynced log, and reaches only one of them. */
+    private void crashWithUnsyncedLog(SimulatedMachine machine, long durationNanos) {
+        machine.extraDiskLatencyNanos = scheduler.drawLogUniform(50 * MILLISECOND, 1_500 * MILLISECOND);
+        scheduleRepair(durationNanos, () -> {
+            machine.extraDiskLatencyNanos = 0;
+            if (!active || machine.isDestroyed()) {
+                return;
+            }
+            long downtimeNanos = scheduler.drawLogUniform(MILLISECOND, durationNanos);
+            if (mayLoseMarker(machine) && scheduler.random.nextBoolean()) {
+                machine.cutPower(downtimeNanos);
+            } else {
+                machine.killProcess(downtimeNanos);
+            }
+            int siteOffset = scheduler.random.nextInt(1, Topology.SITE_COUNT);
+            scheduleRepair(durationNanos, cluster.isolateSite((machine.site + siteOffset) % Topology.SITE_COUNT));
+        });
     }
 
     private void fillDisk(SimulatedMachine machine, long durationNanos) {

@@ -48,6 +48,7 @@ public record FaultPlan(
         ELECTION_STORM,
         QUORUM_SWITCH,
         SLOW_DISK,
+        CRASH_WITH_UNSYNCED_LOG,
         FULL_DISK,
         FAILED_SYNC,
         OLD_DISK,

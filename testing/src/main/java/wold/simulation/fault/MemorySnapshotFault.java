@@ -74,8 +74,8 @@ public final class MemorySnapshotFault {
                 .flatMap(loop -> loop.getNodeLoop().getRaft().listStatuses().stream())
                 .anyMatch(own -> streamReplicas(cluster, staleSite, own.shard())
                         .anyMatch(stale -> streamReplicas(cluster, currentSite, own.shard())
-                                .anyMatch(current ->
-                                        stale.lastIndex() > current.lastIndex() || stale.lastTerm() > current.lastTerm())));
+                                .anyMatch(current -> stale.lastIndex() > current.lastIndex()
+                                        || stale.lastTerm() > current.lastTerm())));
     }
 
     private static Stream<ReplicaStatus> streamReplicas(SimulatedCluster cluster, int site, int shard) {
