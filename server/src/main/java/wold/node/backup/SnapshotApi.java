@@ -1,6 +1,7 @@
 package wold.node.backup;
 
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +54,7 @@ public final class SnapshotApi {
 
     private record ReadRequest(
             @Nullable Integer epoch,
+            @Nullable String nonce,
             @Nullable String tableName,
             @Nullable Integer shard,
             byte @Nullable [] nextToken,
@@ -122,12 +124,13 @@ public final class SnapshotApi {
     private void readSnapshot(ReadRequest request, Consumer<Response> callback) {
         int epoch = requireRange(request.epoch(), "Epoch", 1, Integer.MAX_VALUE);
         int shard = requireShard(request.shard());
+        long nonce = parseNonce(request.nonce());
         String tableName = requireMember(request.tableName(), "TableName");
         Integer maxBytes = request.maxResponseBytes() == null
                 ? null
                 : requireRange(request.maxResponseBytes(), "MaxResponseBytes", 1, Integer.MAX_VALUE);
-        Runnable read =
-                () -> readPage(epoch, catalog.getTable(tableName), shard, request.nextToken(), maxBytes, callback);
+        Runnable read = () ->
+                readPage(epoch, nonce, catalog.getTable(tableName), shard, request.nextToken(), maxBytes, callback);
         if (catalog.getTable(tableName) != null) {
             read.run();
             return;
@@ -143,6 +146,7 @@ public final class SnapshotApi {
 
     private void readPage(
             int epoch,
+            long nonce,
             @Nullable TableDefinition table,
             int shard,
             byte @Nullable [] nextKey,
@@ -166,7 +170,11 @@ public final class SnapshotApi {
         } else {
             runningReadCount++;
             client.readPage(
-                    epoch, nextKey == null ? range : new KeyRange(nextKey, range.end()), MAX_PAGE_ROWS, result -> {
+                    epoch,
+                    nonce,
+                    nextKey == null ? range : new KeyRange(nextKey, range.end()),
+                    MAX_PAGE_ROWS,
+                    result -> {
                         runningReadCount--;
                         callback.accept(
                                 result instanceof SnapshotResult.Page page
@@ -184,12 +192,7 @@ public final class SnapshotApi {
                         Json.writeObject(json -> json.writeNumberProperty("Epoch", created.epoch())
                                 .writeNumberProperty("ShardCount", client.getShardCount())));
             case SnapshotResult.Described described ->
-                JsonResponses.createResponse(
-                        200,
-                        Json.writeObject(json -> json.writeBooleanProperty("HasCut", described.hasCut())
-                                .writeBooleanProperty("IsReleased", described.isReleased())
-                                .writeNumberProperty("LeaseSeconds", described.leaseMillis() / 1000)
-                                .writeStringProperty("CutDigest", digestCuts(described.cutNonces()))));
+                JsonResponses.createResponse(200, Json.writeObject(json -> writeDescription(json, described)));
             case SnapshotResult.Released _ -> Response.EMPTY_JSON;
             case Failure.UNAVAILABLE ->
                 ApiError.UNAVAILABLE.toResponse(
@@ -197,6 +200,9 @@ public final class SnapshotApi {
             case Failure.BUSY -> ApiError.RESOURCE_IN_USE.toResponse("Another snapshot is open");
             case Failure.CLOSED ->
                 ApiError.RESOURCE_NOT_FOUND.toResponse("The snapshot was released, or its lease has ended");
+            case Failure.REPLACED ->
+                ApiError.RESOURCE_NOT_FOUND.toResponse(
+                        "The shard has another Nonce for this Epoch: the cluster lost the snapshot in a rollback");
             case Failure.TABLE_DELETED -> ApiError.RESOURCE_NOT_FOUND.toResponse("The table does not exist");
             case SnapshotResult.Page _, SnapshotResult.ShardStatus _, SnapshotResult.NotLeader _ ->
                 throw Invariants.createViolation("no call answers with result=%s", result);
@@ -224,6 +230,26 @@ public final class SnapshotApi {
         if (page.nextKey() != null) {
             json.writeBinaryProperty("NextToken", page.nextKey());
         }
+    }
+
+    private static void writeDescription(JsonGenerator json, SnapshotResult.Described described) {
+        json.writeBooleanProperty("HasCut", described.hasCut())
+                .writeBooleanProperty("IsReleased", described.isReleased())
+                .writeNumberProperty("LeaseSeconds", described.leaseMillis() / 1000)
+                .writeStringProperty("CutDigest", digestCuts(described.cutNonces()))
+                .writeArrayPropertyStart("Nonces");
+        described.cutNonces().forEach(nonce -> json.writeString(HexFormat.of().toHexDigits(nonce)));
+        json.writeEndArray();
+    }
+
+    private static long parseNonce(@Nullable String nonce) {
+        if (nonce == null) {
+            return SnapshotClient.ANY_NONCE;
+        }
+        if (!nonce.matches("[0-9a-f]{16}")) {
+            throw new ValidationException("Nonce must be 16 hexadecimal digits from the Nonces of DescribeSnapshot");
+        }
+        return HexFormat.fromHexDigitsToLong(nonce);
     }
 
     private static String digestCuts(List<Long> cutNonces) {

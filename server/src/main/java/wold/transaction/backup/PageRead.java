@@ -104,6 +104,8 @@ final class PageRead {
             callback.accept(Failure.UNAVAILABLE);
         } else if (snapshot.epoch() > request.epoch() || !snapshot.isOpen()) {
             callback.accept(Failure.CLOSED);
+        } else if (request.nonce() != SnapshotClient.ANY_NONCE && request.nonce() != snapshot.nonce()) {
+            callback.accept(Failure.REPLACED);
         } else if (state.getDroppedTableIds()
                 .contains(KeyLayout.getTableId(request.range().start()))) {
             callback.accept(Failure.TABLE_DELETED);

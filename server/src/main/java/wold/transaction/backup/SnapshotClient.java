@@ -21,6 +21,9 @@ import wold.transaction.protocol.SnapshotState.Phase;
  * call can be repeated at another node. Only that loop calls it, and callbacks run later on that loop.
  */
 public final class SnapshotClient {
+    /** Reads the snapshot of an epoch without identifying it. After a rollback of all disks, an epoch repeats. */
+    public static final long ANY_NONCE = 0;
+
     private record Step(SnapshotState target, int firstShard, int shardCount) {}
 
     private final LoopServices services;
@@ -98,13 +101,17 @@ public final class SnapshotClient {
         });
     }
 
-    /** Reads the first page of {@code range}, which lies in one table and shard. Answers Page or a Failure. */
     public void readPage(int epoch, KeyRange range, int maxRows, Consumer<SnapshotResult> callback) {
+        readPage(epoch, ANY_NONCE, range, maxRows, callback);
+    }
+
+    /** Reads the first page of {@code range}, which lies in one table and shard. Answers Page or a Failure. */
+    public void readPage(int epoch, long nonce, KeyRange range, int maxRows, Consumer<SnapshotResult> callback) {
         int shard = KeyLayout.getShard(range.start(), getShardCount());
         transport.sendRequest(
                 services.router.getSiteReplica(shard),
                 shard,
-                new SnapshotRequest.Read(epoch, range, maxRows),
+                new SnapshotRequest.Read(epoch, nonce, range, maxRows),
                 services.settings.requestTimeoutMillis(),
                 result -> callback.accept(result instanceof SnapshotResult.NotLeader ? Failure.UNAVAILABLE : result));
     }

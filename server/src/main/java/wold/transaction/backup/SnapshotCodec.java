@@ -37,6 +37,7 @@ final class SnapshotCodec {
             case SnapshotRequest.Read read ->
                 writeEnum(writer, RequestType.READ)
                         .writeVarint(read.epoch())
+                        .writeLong(read.nonce())
                         .writeBytes(read.range().start())
                         .writeBytes(read.range().end())
                         .writeVarint(read.maxRows());
@@ -51,7 +52,10 @@ final class SnapshotCodec {
             case RELEASE -> new SnapshotRequest.Release(FieldCodec.readDigest(reader));
             case READ ->
                 new SnapshotRequest.Read(
-                        reader.readVarint(), new KeyRange(reader.readBytes(), reader.readBytes()), reader.readVarint());
+                        reader.readVarint(),
+                        reader.readLong(),
+                        new KeyRange(reader.readBytes(), reader.readBytes()),
+                        reader.readVarint());
         };
     }
 

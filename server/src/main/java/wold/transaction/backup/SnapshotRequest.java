@@ -18,6 +18,10 @@ sealed interface SnapshotRequest {
 
     record Release(Digest token) implements LeaderRequest {}
 
-    /** Any replica answers it with a page. {@code range} lies within one table. */
-    record Read(int epoch, KeyRange range, int maxRows) implements SnapshotRequest {}
+    /**
+     * Any replica answers it with a page. {@code range} lies within one table.
+     *
+     * @param nonce that the shard's snapshot must have, or {@link SnapshotClient#ANY_NONCE}
+     */
+    record Read(int epoch, long nonce, KeyRange range, int maxRows) implements SnapshotRequest {}
 }

@@ -43,6 +43,8 @@ public sealed interface SnapshotResult {
         BUSY,
         /** The snapshot was released, or its lease ended. */
         CLOSED,
-        TABLE_DELETED
+        TABLE_DELETED,
+        /** The shard's snapshot has the requested epoch but another nonce, since its disks were rolled back. */
+        REPLACED
     }
 }

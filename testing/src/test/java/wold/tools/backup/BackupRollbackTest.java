@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 import wold.node.config.NodeConfig;
 import wold.tools.cluster.AdminClient;
@@ -28,7 +27,8 @@ import wold.tools.cluster.ClusterFile;
 
 /** All disks are replaced by copies from before a backup's snapshot, so the next snapshot has the same epoch. */
 class BackupRollbackTest extends BackupTestBase {
-    private final List<String> snapshotTokens = new CopyOnWriteArrayList<>(List.of("renewed", "other", "workers"));
+    private final List<String> snapshotTokens =
+            new CopyOnWriteArrayList<>(List.of("renewed", "other", "interim", "workers"));
 
     @BeforeAll
     void createItemsTable() {
@@ -102,16 +102,13 @@ class BackupRollbackTest extends BackupTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L67: a read names only the epoch, which another snapshot had in between",
-            withExceptions = AssertionError.class)
     void failsIfTheOriginalDisksReturnAfterReadsOfAnotherSnapshot() throws IOException {
         var swapCount = new AtomicInteger();
         try (var proxy = new InterceptingProxy(client, directory, (operation, request) -> {
             synchronized (this) {
                 if (operation.equals("ReadSnapshot") && swapCount.compareAndSet(0, 1)) {
                     rollBackDisks();
-                    client.callCluster("CreateSnapshot", Map.of("ClientRequestToken", "other", "LeaseSeconds", 120));
+                    client.callCluster("CreateSnapshot", Map.of("ClientRequestToken", "interim", "LeaseSeconds", 120));
                 } else if (operation.equals("DescribeSnapshot") && swapCount.compareAndSet(1, 2)) {
                     snapshotTokens.add(JsonMapper.shared()
                             .readTree(request)
@@ -122,10 +119,9 @@ class BackupRollbackTest extends BackupTestBase {
             }
             return Optional.empty();
         })) {
-            runCommand(
-                            "backup --cluster %s --output %s --concurrency 1",
-                            proxy.clusterFile, directory.resolve("backup"))
-                    .requireFailure();
+            Run run = runCommand(
+                    "backup --cluster %s --output %s --concurrency 1", proxy.clusterFile, directory.resolve("backup"));
+            assertThat(run.requireFailure()).contains("another Nonce");
         }
     }
 

@@ -34,7 +34,7 @@ final class ShardExporter {
     private final Semaphore largePagePermits = new Semaphore(MAX_LARGE_PAGES, true);
     private final ClusterClient cluster;
     private final ClusterReport placement;
-    private final int epoch;
+    private final SnapshotLease lease;
     private final Path backupDirectory;
     private final Throttle throttle;
     private final ProgressReporter progress;
@@ -42,13 +42,13 @@ final class ShardExporter {
     ShardExporter(
             ClusterClient cluster,
             ClusterReport placement,
-            int epoch,
+            SnapshotLease lease,
             Path backupDirectory,
             Throttle throttle,
             ProgressReporter progress) {
         this.cluster = cluster;
         this.placement = placement;
-        this.epoch = epoch;
+        this.lease = lease;
         this.backupDirectory = backupDirectory;
         this.throttle = throttle;
         this.progress = progress;
@@ -60,7 +60,8 @@ final class ShardExporter {
         List<ClusterFile.Node> followers = cluster.getNodes().stream()
                 .filter(node -> placement.followerIds().get(shard).contains(node.id()))
                 .toList();
-        Map<String, Object> request = new HashMap<>(Map.of("Epoch", epoch, "TableName", tableName, "Shard", shard));
+        Map<String, Object> request = new HashMap<>(Map.of(
+                "Epoch", lease.getEpoch(), "Nonce", lease.getNonce(shard), "TableName", tableName, "Shard", shard));
         try (var writer = new DataFileWriter(backupDirectory, BackupDirectory.getDataFileKey(tableName, shard))) {
             for (String nextToken; (nextToken = copyPage(request, followers, writer)) != null; ) {
                 request.put("NextToken", nextToken);

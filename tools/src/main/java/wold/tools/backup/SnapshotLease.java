@@ -2,6 +2,7 @@ package wold.tools.backup;
 
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,6 +21,7 @@ final class SnapshotLease implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
     private String cutDigest = "";
+    private List<String> nonces = List.of();
 
     private SnapshotLease(ClusterClient cluster, String token, int epoch) {
         this.cluster = cluster;
@@ -41,6 +43,11 @@ final class SnapshotLease implements AutoCloseable {
                 lease.scheduleRenewals(leaseSeconds, log);
                 JsonNode description = describeSnapshot(cluster, token);
                 lease.cutDigest = description.path("CutDigest").asString("");
+                lease.nonces = description
+                        .path("Nonces")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .toList();
                 // The worker that created the snapshot may have chosen a shorter lease.
                 int actualSeconds = description.path("LeaseSeconds").asInt();
                 if (actualSeconds < leaseSeconds) {
@@ -79,17 +86,29 @@ final class SnapshotLease implements AutoCloseable {
         return cutDigest;
     }
 
+    /** Each read passes it, because another snapshot can have the same epoch after a rollback of the disks. */
+    String getNonce(int shard) {
+        if (nonces.isEmpty()) {
+            throw createLossException();
+        }
+        return nonces.get(shard);
+    }
+
     /**
-     * Throws unless all reads so far were of this snapshot. A read names only the epoch, which another snapshot can have after
-     * a rollback of the disks. Call it before the last release, which lets the next snapshot replace this one.
+     * Throws unless the cluster still has this snapshot, and so the tables that the backup describes. Call it before the
+     * last release, which lets the next snapshot replace this one.
      */
     void requireSameSnapshot() {
         if (cutDigest.isEmpty()
                 || !cutDigest.equals(
                         describeSnapshot(cluster, token).path("CutDigest").asString(""))) {
-            throw new CommandException(
-                    "the cluster lost the snapshot with epoch=" + epoch + " during the backup; start again");
+            throw createLossException();
         }
+    }
+
+    private CommandException createLossException() {
+        return new CommandException(
+                "the cluster lost the snapshot with epoch=" + epoch + " during the backup; start again");
     }
 
     void releaseShard(int shard) {
