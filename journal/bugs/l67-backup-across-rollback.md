@@ -12,9 +12,10 @@ A worker compares it before its first read and after its last, and all parts mus
 
 **Attempts and limits.** The first digest varied, because `ShardRound` returned the states in the order of their arrival.
 It also digested the log indexes of the cuts, which repeated in a quiet cluster at a model tester's first try (`backup_workers_equal_cut_indexes`).
-`SnapshotTest.distinguishesSnapshotsWithEqualTokensAndLogIndexes` fails with those. One case remains undetected, because a read between peers has no nonce:
-reads of another snapshot between a rollback and a return of the original disks, all within one backup.
-`failsIfTheOriginalDisksReturnAfterReadsOfAnotherSnapshot` is expected to fail.
+`SnapshotTest.distinguishesSnapshotsWithEqualTokensAndLogIndexes` fails with those. The comparison before and after the reads still missed
+reads of another snapshot between a rollback and a return of the original disks. Each read now carries the shard's nonce, which the replica compares
+before and after its scan, at a cost of 8 bytes. `failsIfTheOriginalDisksReturnAfterReadsOfAnotherSnapshot` failed until then.
+`Nonce` is optional in `ReadSnapshot`, because the documented request of 0.3.0 must keep working; `backup` always sends it.
 
 **Test.** `BackupRollbackTest` has one test for each cause. On three processes, the old command exited with 0 and a part of a
 transaction of 40 items; the new one exits with 1.
