@@ -240,7 +240,7 @@ public final class RecordingClient {
             case Result.Mismatch _ -> Status.MISMATCH;
             case Result.InProgress _, Result.Unknown _ -> Status.UNKNOWN;
             case Result.Absent _ -> Status.ABSENT;
-            case Result.Refused _ -> Status.REFUSED;
+            case Result.Refused _, Result.Duplicate _ -> Status.REFUSED;
             case Result.Items _, Result.Page _, Result.Versions _, Result.Sizes _, Result.TableSize _, Result.Votes _ ->
                 throw new SimulationFailure("a write was answered with " + result);
         };

@@ -30,6 +30,7 @@ public enum ApiError {
     TRANSACTION_CANCELED(400, Namespace.DYNAMODB + "TransactionCanceledException", "Message"),
     TRANSACTION_IN_PROGRESS(400, Namespace.DYNAMODB + "TransactionInProgressException", "Message"),
     PARAMETER_MISMATCH(400, Namespace.DYNAMODB + "IdempotentParameterMismatchException", "Message"),
+    DUPLICATE_REQUEST(400, Namespace.DYNAMODB + "DuplicateRequestException", "message"),
     LIMIT_EXCEEDED(400, Namespace.DYNAMODB + "LimitExceededException", "message"),
     THROTTLING(400, Namespace.DYNAMODB + "ThrottlingException", "message"),
     INTERNAL(500, Namespace.DYNAMODB + "InternalServerError", "message"),

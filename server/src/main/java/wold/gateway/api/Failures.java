@@ -77,6 +77,7 @@ public final class Failures {
             case Result.Unknown _ -> UNKNOWN;
             case Result.InProgress _ -> IN_PROGRESS;
             case Result.Mismatch _ -> MISMATCH;
+            case Result.Duplicate duplicate -> describeDuplicate(duplicate);
             case Result.Committed _,
                     Result.Cancelled _,
                     Result.Revoked _,
@@ -90,6 +91,17 @@ public final class Failures {
                     Result.Votes _ ->
                 throw Invariants.createViolation("the operation does not expect result=%s", result);
         };
+    }
+
+    private static Response describeDuplicate(Result.Duplicate duplicate) {
+        String outcome = duplicate.hasApplied() ? "has applied" : "was rejected";
+        String cause = duplicate.isExpired()
+                ? "It had the same client token or invocation id, and is over ten minutes old"
+                : "Both are first attempts with one invocation id and signature, as from forked processes or an HTTP library that repeats requests";
+        return ApiError.DUPLICATE_REQUEST.toResponse(
+                "This request had no effect: an identical request " + outcome + ". " + cause,
+                Response.NO_RETRY_HINT,
+                json -> json.writeStringProperty("Outcome", duplicate.hasApplied() ? "COMMITTED" : "CANCELLED"));
     }
 
     /** Describes a failed change of {@code subject}, such as "Table: accounts". */

@@ -1,6 +1,7 @@
 package wold.transaction.participant;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
@@ -75,6 +76,7 @@ public final class PlainWriter {
                 if (entry == null) {
                     freeKey = key;
                 } else if (id.matchesEntry(payload, entry.payload())) {
+                    Digest firstAttemptPayload = entry.payload();
                     if (id.isOvertakenBy(payload, entry.payload())) {
                         Digest claimKey = WriteId.getClaimKey(key, payload);
                         LedgerEntry claim = tokens.findEntry(leader, claimKey, write.resendContext());
@@ -89,8 +91,18 @@ public final class PlainWriter {
                             leader.awaitCommit(() -> resumeWrite(leader, caller, write));
                             return;
                         }
+                        firstAttemptPayload = claim.payload();
                     }
-                    tokens.replayEntry(leader, caller, key, entry, write.resendContext(), List.of(operation));
+                    tokens.replayEntry(
+                            leader,
+                            caller,
+                            key,
+                            entry,
+                            write.resendContext(),
+                            List.of(operation),
+                            id.isCopyOf(payload, firstAttemptPayload)
+                                    ? PlainWriter::refuseCopy
+                                    : UnaryOperator.identity());
                     return;
                 }
             }
@@ -160,6 +172,16 @@ public final class PlainWriter {
     /** The leader's term has ended, so its writes will not be seen to commit. */
     public void discardWrites(ShardLeader leader) {
         releaseWrites(leader, leader.uncommittedWriteCount);
+    }
+
+    /**
+     * A copy of a first attempt is either a repetition by an HTTP library or the call of a forked process. Only a conflict is
+     * a true outcome of both.
+     */
+    private static Result refuseCopy(Result outcome) {
+        return outcome instanceof Result.Cancelled cancelled && cancelled.hasConflict()
+                ? outcome
+                : new Result.Duplicate(outcome instanceof Result.Written, false);
     }
 
     /** A call has one first attempt. The claim records which one a retry overtook, so that any other is a new call. */

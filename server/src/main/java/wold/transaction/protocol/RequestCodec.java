@@ -54,7 +54,8 @@ final class RequestCodec {
                 writeType(writer, Type.WRITE).writeBoolean(write.requestId() != null);
                 if (write.requestId() != null) {
                     writeDigest(writer, write.requestId().digest());
-                    writer.writeInt(write.requestId().firstAttemptNonce());
+                    writer.writeInt(write.requestId().firstAttemptNonce())
+                            .writeInt(write.requestId().receiptNonce());
                 }
                 FieldCodec.writeOperation(writer, write.operation());
                 writer.writeVarint(write.roundTripMillis()).writeBoolean(write.isLookup());
@@ -104,7 +105,9 @@ final class RequestCodec {
             case REVOKE -> new Request.Revoke(readDigest(reader), ResendContext.readFrom(reader));
             case WRITE ->
                 new Request.Write(
-                        reader.readBoolean() ? new WriteId(readDigest(reader), reader.readInt()) : null,
+                        reader.readBoolean()
+                                ? new WriteId(readDigest(reader), reader.readInt(), reader.readInt())
+                                : null,
                         FieldCodec.readOperation(reader),
                         reader.readVarint(),
                         reader.readBoolean(),

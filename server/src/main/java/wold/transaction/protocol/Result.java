@@ -47,6 +47,15 @@ public sealed interface Result {
     /** The token is recorded with another payload. */
     record Mismatch() implements Result {}
 
+    /**
+     * The request has no effect, because the ledger has the outcome of an identical one. That outcome is not replayed, since
+     * the request may be a separate call.
+     *
+     * @param hasApplied whether the identical request has applied
+     * @param isExpired whether the record's replay window has ended; otherwise both requests declare a first attempt
+     */
+    record Duplicate(boolean hasApplied, boolean isExpired) implements Result {}
+
     /** The token has no outcome yet. The request may still apply; the caller sends the same token again. */
     record InProgress() implements Result {}
 

@@ -30,7 +30,8 @@ final class ResultCodec {
         /** A write of more than one capacity unit. */
         WRITTEN_WITH_UNITS,
         COMMITTED_WITH_UNITS,
-        TABLE_SIZE
+        TABLE_SIZE,
+        DUPLICATE
     }
 
     private static final Type[] TYPES = Type.values();
@@ -50,6 +51,10 @@ final class ResultCodec {
                         cancelled.reasons());
             case Result.Revoked _ -> writeType(writer, Type.REVOKED);
             case Result.Mismatch _ -> writeType(writer, Type.MISMATCH);
+            case Result.Duplicate duplicate ->
+                writeType(writer, Type.DUPLICATE)
+                        .writeBoolean(duplicate.hasApplied())
+                        .writeBoolean(duplicate.isExpired());
             case Result.InProgress _ -> writeType(writer, Type.IN_PROGRESS);
             case Result.Absent _ -> writeType(writer, Type.ABSENT);
             case Result.Written written -> {
@@ -107,6 +112,7 @@ final class ResultCodec {
             }
             case REVOKED -> new Result.Revoked();
             case MISMATCH -> new Result.Mismatch();
+            case DUPLICATE -> new Result.Duplicate(reader.readBoolean(), reader.readBoolean());
             case IN_PROGRESS -> new Result.InProgress();
             case ABSENT -> new Result.Absent();
             case WRITTEN -> new Result.Written(reader.readNullableBytes(), reader.readNullableBytes());

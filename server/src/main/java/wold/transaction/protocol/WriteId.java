@@ -9,8 +9,13 @@ import wold.item.Digest;
  *
  * @param digest differs between the items of one call, and from every token
  * @param firstAttemptNonce nonzero if the client declares a first attempt, otherwise 0. Every copy of that attempt has the same one.
+ * @param receiptNonce drawn by the gateway for each first attempt that it receives, otherwise 0. Only its own retransmissions repeat it.
  */
-public record WriteId(Digest digest, int firstAttemptNonce) {
+public record WriteId(Digest digest, int firstAttemptNonce, int receiptNonce) {
+    public WriteId(Digest digest, int firstAttemptNonce) {
+        this(digest, firstAttemptNonce, 0);
+    }
+
     /** Returns the key whose entry has the nonce of the first attempt that the retry at {@code ledgerKey} overtook. */
     public static Digest getClaimKey(Digest ledgerKey, Digest payload) {
         // A claim outlives its retry's entry, whose key another payload may then take.
@@ -20,20 +25,28 @@ public record WriteId(Digest digest, int firstAttemptNonce) {
     /** Returns the ledger keys that the write may have. It takes the first one that no other call has. */
     public List<Digest> listLedgerKeys(Digest payload) {
         var payloadKey = new Digest(digest.high() ^ payload.high(), digest.low() ^ payload.low());
-        return firstAttemptNonce == 0 ? List.of(digest, payloadKey) : List.of(digest, payloadKey, addNonce(payloadKey));
+        return firstAttemptNonce == 0
+                ? List.of(digest, payloadKey)
+                : List.of(digest, payloadKey, new Digest(payloadKey.high(), payloadKey.low() ^ firstAttemptNonce));
     }
 
     /** Returns {@code payload} as the write's ledger entry stores it. */
     public Digest addNonce(Digest payload) {
-        return new Digest(payload.high(), payload.low() ^ firstAttemptNonce);
+        return new Digest(
+                payload.high(),
+                payload.low() ^ ((long) receiptNonce << Integer.SIZE | Integer.toUnsignedLong(firstAttemptNonce)));
     }
 
-    /** Returns whether an entry has this write's {@code payload}, and is not from another first attempt. */
+    /** Returns whether an entry has this write's {@code payload}, and is not from a first attempt with another signature. */
     public boolean matchesEntry(Digest payload, Digest storedPayload) {
-        long storedNonce = storedPayload.low() ^ payload.low();
+        int storedNonce = (int) (storedPayload.low() ^ payload.low());
         return storedPayload.high() == payload.high()
-                && storedNonce == (int) storedNonce
                 && (storedNonce == 0 || firstAttemptNonce == 0 || storedNonce == firstAttemptNonce);
+    }
+
+    /** Returns whether this is a first attempt, and another HTTP request recorded the matching entry or claim. */
+    public boolean isCopyOf(Digest payload, Digest storedPayload) {
+        return firstAttemptNonce != 0 && !storedPayload.equals(addNonce(payload));
     }
 
     /** Returns whether this is a first attempt, and a retry recorded the matching entry. */

@@ -112,11 +112,23 @@ public final class TailTokens {
             LedgerEntry entry,
             ResendContext context,
             List<Operation> operations) {
+        replayEntry(leader, caller, token, entry, context, operations, UnaryOperator.identity());
+    }
+
+    /** Sends the result of {@code convertOutcome} in place of the outcome. */
+    public void replayEntry(
+            ShardLeader leader,
+            Caller caller,
+            Digest token,
+            LedgerEntry entry,
+            ResendContext context,
+            List<Operation> operations,
+            UnaryOperator<Result> convertOutcome) {
         Result replayRefusal = findReplayRefusal(leader, entry.origin(), context, operations);
         UnaryOperator<Result> createReply = result ->
                 replayRefusal != null && (result instanceof Result.Committed || result instanceof Result.Written)
                         ? replayRefusal
-                        : admission.admitReplay(result);
+                        : admission.admitReplay(convertOutcome.apply(result));
         if (entry.outcome() != null) {
             // A reply that waits for a commit is charged to the write budget.
             Refusal refusal = entry.outcomeLength() > TokenLedger.MAX_INLINE_BYTES && !isCommitted(leader, token)

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import wold.history.Condition;
 import wold.history.Mutation;
+import wold.item.Digest;
 import wold.item.TableDefinition;
 import wold.simulation.ItemModel;
 import wold.simulation.RecordingClient;
@@ -51,19 +52,23 @@ final class CollidingCalls {
         }
         String key = model.addKey(table, "collision" + itemIndex, 0);
         Operation operation = model.createOperation(1, Mutation.createAppend(key, 1, new Condition.Always()), true);
+        Digest digest = RecordingClient.computeDigest(key);
         Set<Long> firstAttemptResults = new HashSet<>();
         for (int nonce = 1; nonce <= CALLS_PER_ITEM; nonce++) {
-            sendAttempt(key, operation, nonce, firstAttemptResults);
+            sendAttempt(key, operation, new WriteId(digest, nonce, 1), firstAttemptResults);
+            if (nonce == CALLS_PER_ITEM) {
+                // A copy of a first attempt must neither apply nor be confirmed as well.
+                sendAttempt(key, operation, new WriteId(digest, nonce, 2), firstAttemptResults);
+            }
             if (scheduler.random.nextBoolean()) {
-                sendAttempt(key, operation, 0, new HashSet<>());
+                sendAttempt(key, operation, new WriteId(digest, 0), new HashSet<>());
             }
         }
         scheduler.scheduleTask(MAX_SEND_DELAY_NANOS, () -> writeItem(table, itemIndex + 1));
     }
 
     /** The write count that the attempt returns must not be in {@code otherResults}, and is added to it. */
-    private void sendAttempt(String key, Operation operation, int nonce, Set<Long> otherResults) {
-        var id = new WriteId(RecordingClient.computeDigest(key), nonce);
+    private void sendAttempt(String key, Operation operation, WriteId id, Set<Long> otherResults) {
         long deadlineNanos = scheduler.getNanos() + cluster.settings.getResendWindowNanos();
         Consumer<Result> checkResult = result -> {
             if (result instanceof Result.Written written) {
@@ -74,8 +79,9 @@ final class CollidingCalls {
                 } else if (!otherResults.add(writeCount)) {
                     throw new SimulationFailure("two first attempts of key=" + key + " got writeCount=" + writeCount);
                 }
-            } else if (result instanceof Result.Mismatch) {
-                throw new SimulationFailure("the call of key=" + key + " with nonce=" + nonce + " got a mismatch");
+            } else if (result instanceof Result.Mismatch
+                    || (result instanceof Result.Duplicate && id.firstAttemptNonce() != CALLS_PER_ITEM)) {
+                throw new SimulationFailure("the call of key=" + key + " with id=" + id + " got result=" + result);
             }
         };
         cluster.connectClient(scheduler.random.nextLong(MAX_SEND_DELAY_NANOS), ANY_MACHINE, loop -> {

@@ -170,14 +170,15 @@ final class CounterWorkload implements HttpWorkload {
     private void recordReply(Write write, long startNanos, Reply reply) {
         // A refusal is not recorded, so it cannot stop a second copy of the same peer message. TCP delivers none.
         write.mayApply |= !reply.isRefusal() || cluster.network.lastDuplicationNanos >= startNanos;
-        write.isConfirmed |= reply.isSuccess();
+        String namedOutcome = reply.body().path("Outcome").asString("");
+        write.isConfirmed |= reply.isSuccess() || namedOutcome.equals("COMMITTED");
         reply.body()
                 .at("/UnprocessedItems/" + TABLE_NAME)
                 .forEach(entry -> write.unprocessedNames.add(
                         entry.at("/PutRequest/Item/pk/S").asString()));
-        if (reply.hasErrorType("TransactionCanceledException")) {
+        if (reply.hasErrorType("TransactionCanceledException") || namedOutcome.equals("CANCELLED")) {
             write.unprocessedNames.addAll(write.itemNames);
-        } else if (!reply.isRetryable()) {
+        } else if (!reply.isRetryable() && !reply.hasErrorType("DuplicateRequestException")) {
             SimulatedHttpClient.checkSuccess(reply, write.call);
         }
     }

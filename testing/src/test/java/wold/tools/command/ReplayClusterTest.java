@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,10 +68,13 @@ class ReplayClusterTest {
                         "UpdateItem", ADD.formatted(idHeader, amount), idHeader, "id-1", attemptHeader, attempt)
                 .at("/Attributes/n/N")
                 .asInt();
+        IntConsumer assertCopyRefused = amount -> assertDuplicate(
+                sendRequest("UpdateItem", ADD.formatted(idHeader, amount), idHeader, "id-1", attemptHeader, first),
+                "COMMITTED");
         assertThat(add.apply(1, first)).isEqualTo(1);
         assertThat(add.apply(1, retry)).as("its retry").isEqualTo(1);
         for (int callCount = 2; callCount <= 4; callCount++) {
-            assertThat(add.apply(1, first)).as("a copy of a first attempt").isEqualTo(callCount - 1);
+            assertCopyRefused.accept(1);
             signingMillis += 1_000;
             assertThat(add.apply(1, first))
                     .as("another call, with another signature")
@@ -80,9 +84,7 @@ class ReplayClusterTest {
         assertThat(add.apply(10, retry)).as("a retry with another payload").isEqualTo(14);
         assertThat(add.apply(10, first)).as("its delayed first attempt").isEqualTo(14);
         assertThat(add.apply(10, retry)).as("its second retry").isEqualTo(14);
-        assertThat(add.apply(10, first))
-                .as("a copy of its delayed first attempt")
-                .isEqualTo(14);
+        assertCopyRefused.accept(10);
         signingMillis += 1_000;
         assertThat(add.apply(10, first))
                 .as("another call after an overtaken one")
@@ -122,17 +124,45 @@ class ReplayClusterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L42: equal calls of forked processes are identical to copies of one request",
-            withExceptions = AssertionError.class)
-    void appliesCallsWithOneInvocationIdAndOneSignatureOnceEach() {
+    void confirmsOnlyOneOfTwoEqualFirstAttempts() {
         String update = ADD.formatted("forked", 1);
         String[] headers = {"amz-sdk-invocation-id", "forked", "amz-sdk-request", "attempt=1"};
-        sendRequest("UpdateItem", update, headers);
         assertThat(sendRequest("UpdateItem", update, headers)
-                        .requiredAt("/Attributes/n/N")
+                        .at("/Attributes/n/N")
+                        .asInt())
+                .isEqualTo(1);
+        assertDuplicate(sendRequest("UpdateItem", update, headers), "COMMITTED");
+        assertThat(sendRequest("UpdateItem", update).at("/Attributes/n/N").asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void doesNotReplayAFailedConditionToAnotherFirstAttempt() {
+        String delete =
+                "{'TableName':'counters','Key':{'id':{'S':'late_item'}},'ConditionExpression':'attribute_exists(n)'}";
+        String[] headers = {"amz-sdk-invocation-id", "forked", "amz-sdk-request", "attempt=1"};
+        assertThat(sendRequest("DeleteItem", delete, headers).toString()).contains("ConditionalCheckFailed");
+        sendRequest("UpdateItem", ADD.formatted("late_item", 1));
+        assertDuplicate(sendRequest("DeleteItem", delete, headers), "CANCELLED");
+    }
+
+    @Test
+    void confirmsOnlyOneOfTwoEqualFirstAttemptsOfABatch() {
+        String batch = "{'RequestItems':{'counters':[{'DeleteRequest':{'Key':{'id':{'S':'batch'}}}}]}}";
+        String[] headers = {"amz-sdk-invocation-id", "forked", "amz-sdk-request", "attempt=1"};
+        assertThat(sendRequest("BatchWriteItem", batch, headers).required("UnprocessedItems"))
+                .isEmpty();
+        sendRequest("UpdateItem", ADD.formatted("batch", 1));
+        assertThat(sendRequest("BatchWriteItem", batch, headers).toString()).contains("#DuplicateRequestException");
+        assertThat(sendRequest("UpdateItem", ADD.formatted("batch", 1))
+                        .at("/Attributes/n/N")
                         .asInt())
                 .isEqualTo(2);
+    }
+
+    private static void assertDuplicate(JsonNode response, String expectedOutcome) {
+        assertThat(response.toString()).contains("#DuplicateRequestException");
+        assertThat(response.get("Outcome").asString()).isEqualTo(expectedOutcome);
     }
 
     @Test

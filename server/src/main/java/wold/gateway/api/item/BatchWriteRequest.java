@@ -41,6 +41,9 @@ public final class BatchWriteRequest implements Runnable {
     private static final Response PARTLY_REFUSED = ApiError.INTERNAL.toResponse(
             "Some writes of this batch were refused, and others may have applied. Send it again with the same invocation id");
 
+    private static final Response DUPLICATE = ApiError.DUPLICATE_REQUEST.toResponse(
+            "An identical request with this invocation id has executed writes of this batch. Each write has applied at most once; read the items");
+
     private final Call call;
     private final boolean hasInvocationId;
     private final List<Entry> entries = new ArrayList<>();
@@ -53,6 +56,8 @@ public final class BatchWriteRequest implements Runnable {
     private int resultCount;
     /** The writes that were refused, and so have no outcome in the ledger. */
     private int refusalCount;
+
+    private boolean hasDuplicate;
 
     /** A result that the list of unprocessed items cannot express. */
     private @Nullable Result failure;
@@ -173,13 +178,18 @@ public final class BatchWriteRequest implements Runnable {
             refusalCount += refused ? 1 : 0;
         } else if (result instanceof Result.Written written) {
             capacity.addUnits(entry.schema(), written.writeUnits());
+        } else if (result instanceof Result.Duplicate) {
+            hasDuplicate = true;
         } else if (!(failure instanceof Result.Unknown)) {
             failure = result;
         }
         if (++resultCount < entries.size()) {
             return;
         }
-        if (failure != null) {
+        if (hasDuplicate) {
+            // An SDK would retry after any other error, and its retry would be confirmed.
+            call.sendResponse(DUPLICATE);
+        } else if (failure != null) {
             call.sendResponse(Failures.describeResult(failure));
         } else if (refusalCount == entries.size()) {
             call.handleFailure(result);

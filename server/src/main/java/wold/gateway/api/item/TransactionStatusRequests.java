@@ -77,6 +77,7 @@ public final class TransactionStatusRequests {
             case Result.Refused _,
                     Result.Unknown _,
                     Result.Mismatch _,
+                    Result.Duplicate _,
                     Result.Written _,
                     Result.Items _,
                     Result.Page _,
