@@ -12,13 +12,13 @@ import wold.transaction.replica.ShardLeader;
 
 /**
  * A client can have an outcome, and its next write can arrive, before Resolve has cleared the marks. So a conflict with
- * such a mark is reported only after its coordinator has confirmed that no client has the outcome. No safety rule
- * depends on this.
+ * such a mark is reported only after one query, which is not resent, has not resolved the mark. No safety rule depends
+ * on this.
  */
 final class OutcomeQueries {
-    private static final int RESEND_MILLIS = 50;
+    /** Covers the coordinator's round trip to a gateway in another site. */
+    private static final int TIMEOUT_MILLIS = 100;
 
-    /** {@code queryId} is that of the first query that was sent after the writer's arrival. */
     private record Writer(int queryId, Runnable answerHandler) {}
 
     /** The queries about one vote. */
@@ -26,14 +26,8 @@ final class OutcomeQueries {
         private final ArrayDeque<Writer> writers = new ArrayDeque<>();
         private int lastQueryId;
 
-        /** No client sent one of the writers' requests later than this. */
-        private long maxSendNanos = Long.MIN_VALUE;
-
-        private long deadlineMillis;
-        private boolean isTimerScheduled;
-
-        /** Set while the writers of an OutcomePending are evaluated, and permanently after a timeout. */
-        private boolean rejectsWriters;
+        /** Once set, writers are rejected without a query. */
+        private boolean hasTimedOut;
     }
 
     private final LoopServices services;
@@ -62,6 +56,9 @@ final class OutcomeQueries {
      * @param minAgeNanos a lower bound of the time since the client sent the request
      */
     boolean queryConflict(ShardLeader leader, List<Operation> operations, long minAgeNanos, Runnable retry) {
+        if (isRetrying) {
+            return false;
+        }
         long sendNanos = services.markClock.getNanos() - minAgeNanos;
         List<Vote> votes = listQueriedVotes(leader, operations, sendNanos);
         if (votes.isEmpty()) {
@@ -89,26 +86,24 @@ final class OutcomeQueries {
 
     private void queryVote(Vote vote, long sendNanos, Runnable answerHandler) {
         State state = vote.queries == null ? createState(vote) : vote.queries;
-        if (state.writers.isEmpty()) {
-            restartTimeout(state);
-        }
-        if (!state.isTimerScheduled) {
-            state.isTimerScheduled = true;
-            services.timers.repeatUntil(RESEND_MILLIS, () -> checkWriters(vote, state));
-        }
-        state.maxSendNanos = Math.max(state.maxSendNanos, sendNanos);
-        sendQuery(vote, state);
-        state.writers.add(new Writer(state.lastQueryId, answerHandler));
+        var query = new Message.OutcomeQuery(
+                vote.getAttempt(), vote.getId(), ++state.lastQueryId, services.markClock.getNanos() - sendNanos);
+        int coordinatorId = services.sender.sendToShard(vote.attemptShard, query);
+        state.writers.add(new Writer(query.queryId(), answerHandler));
+        long roundTripMillis = 2 * services.router.getSiteDelayNanos(coordinatorId) / 1_000_000;
+        services.timers.scheduleTask(roundTripMillis + TIMEOUT_MILLIS, () -> {
+            if (hasWriter(state, query.queryId())) {
+                state.hasTimedOut = true;
+                resumeWriters(state, state.lastQueryId);
+            }
+        });
     }
 
     void handleOutcomePending(ShardLeader leader, Message.OutcomeQuery query) {
         Vote vote = VoteTable.findVote(leader, query.attempt());
         State state = vote != null && vote.getId().equals(query.voteId()) ? vote.queries : null;
-        if (state != null && !state.rejectsWriters) {
-            restartTimeout(state);
-            state.rejectsWriters = true;
+        if (state != null) {
             resumeWriters(state, query.queryId());
-            state.rejectsWriters = false;
         }
     }
 
@@ -125,59 +120,31 @@ final class OutcomeQueries {
         return state;
     }
 
-    private void restartTimeout(State state) {
-        state.deadlineMillis = services.timers.getNowMillis() + services.settings.voteTimeoutMillis();
+    private static boolean hasWriter(State state, int maxQueryId) {
+        return !state.writers.isEmpty() && state.writers.getFirst().queryId <= maxQueryId;
     }
 
-    private void sendQuery(Vote vote, State state) {
-        long ageNanos = services.markClock.getNanos() - state.maxSendNanos;
-        services.sender.sendToShard(
-                vote.attemptShard,
-                new Message.OutcomeQuery(vote.getAttempt(), vote.getId(), ++state.lastQueryId, ageNanos));
-    }
-
-    /** Repeats the query or times it out. Returns whether no writer remains. */
-    private boolean checkWriters(Vote vote, State state) {
-        if (!state.writers.isEmpty()) {
-            if (services.timers.getNowMillis() >= state.deadlineMillis) {
-                state.rejectsWriters = true;
-            }
-            if (vote.leader.isServing() && needsQuery(vote, state.maxSendNanos)) {
-                sendQuery(vote, state);
-            } else {
-                resumeWriters(state, state.lastQueryId);
-            }
-        }
-        state.isTimerScheduled = !state.writers.isEmpty();
-        return !state.isTimerScheduled;
-    }
-
-    private void resumeWriters(State state, int maxQueryId) {
-        while (!state.writers.isEmpty() && state.writers.getFirst().queryId <= maxQueryId) {
+    private static void resumeWriters(State state, int maxQueryId) {
+        while (hasWriter(state, maxQueryId)) {
             state.writers.removeFirst().answerHandler.run();
         }
     }
 
-    /**
-     * One certain conflict cancels the writer, but the reasons of its other items need their queries too. After those, it
-     * returns no vote beside a certain conflict, so that a succession of new marks cannot delay the writer.
-     */
+    /** One certain conflict cancels the writer, but the reasons of its other items need their queries too. */
     private List<Vote> listQueriedVotes(ShardLeader leader, List<Operation> operations, long sendNanos) {
         List<Vote> votes = new ArrayList<>();
         for (Operation operation : operations) {
-            if (items.findConflictingMark(leader, operation) instanceof Vote vote && !votes.contains(vote)) {
-                if (needsQuery(vote, sendNanos)) {
-                    votes.add(vote);
-                } else if (isRetrying) {
-                    return List.of();
-                }
+            if (items.findConflictingMark(leader, operation) instanceof Vote vote
+                    && !votes.contains(vote)
+                    && needsQuery(vote, sendNanos)) {
+                votes.add(vote);
             }
         }
-        return List.copyOf(votes);
+        return votes;
     }
 
     private boolean needsQuery(Vote vote, long sendNanos) {
-        return (vote.queries == null || !vote.queries.rejectsWriters)
+        return (vote.queries == null || !vote.queries.hasTimedOut)
                 && mayBeReportedBy(vote, sendNanos)
                 && !hasCoordinatorFailed(vote);
     }

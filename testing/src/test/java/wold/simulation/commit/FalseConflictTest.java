@@ -12,12 +12,12 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedMachine;
@@ -65,13 +65,13 @@ class FalseConflictTest {
 
     @Test
     void appliesWriteAfterThePreviousCommitWasLost() {
-        scenario.scheduler.scheduleTask(300 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
-        writeInSequence(SITE_A, true);
+        commitWithoutResolve();
+        scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
     }
 
     @Test
     void appliesWriteOfAHotItemWhileOtherWritersHaveRetrySlots() {
-        delayResolves(150);
+        delayResolves(90);
         var isCommitted = new AtomicBoolean();
         for (int count = 0; count < 8; count++) {
             scenario.startWrite(
@@ -87,7 +87,7 @@ class FalseConflictTest {
     @Test
     void appliesWriteThatOvertakesACommitFromAnotherSite() {
         moveCoordinatorToSiteB();
-        delayResolves(150);
+        delayResolves(90);
 
         scenario.commitWrite(SITE_B, scenario.createTransaction(key));
         scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
@@ -109,13 +109,33 @@ class FalseConflictTest {
     }
 
     @Test
-    @ExpectedToFail("L25: only the failed coordinator knows whether it has reported the transaction")
-    void appliesWriteAfterTheCoordinatorFailedWithAnUndeliveredCommit() {
-        scenario.scheduler.scheduleTask(100 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
-        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+    void rejectsWriterUntilTheRecoveryOfAnUndeliveredCommit() {
+        Write first = commitWithoutResolve();
         Scenario.killMachine(scenario.getLeader(COORDINATOR_SHARD));
 
+        Result result = scenario.sendOnce(SITE_A, scenario.createPlainWrite(key));
+
+        assertThat(((Result.Cancelled) result).reasons()).containsExactly(Reason.CONFLICT);
+        scenario.assertApplied(key, first);
         scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
+    }
+
+    /** The cancellation takes the query's timeout of 100 ms, and one round trip of replication. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsWriterAfterOneUnansweredQuery(boolean isPlain) {
+        AtomicInteger queryCount = scenario.countMessages(Scenario.OUTCOME_QUERY);
+        scenario.dropMessages(Scenario.RESOLVE);
+        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+        long startNanos = scenario.scheduler.getNanos();
+
+        Result result =
+                scenario.sendOnce(SITE_A, isPlain ? scenario.createPlainWrite(key) : scenario.createTransaction(key));
+
+        assertThat(scenario.scheduler.getNanos() - startNanos).isLessThan(160 * MILLISECOND);
+        assertThat(((Result.Cancelled) result).reasons()).containsExactly(Reason.CONFLICT);
+        assertWritersAreCancelledWithin(55);
+        assertThat(queryCount).hasValue(1);
     }
 
     @ParameterizedTest
@@ -132,8 +152,7 @@ class FalseConflictTest {
     @ValueSource(ints = {5, 100})
     void reportsNoConflictWithAReportedTransactionBesideAPendingOne(int offsetMillis) {
         String pendingKey = scenario.createKey(REMOTE_SHARD);
-        scenario.scheduler.scheduleTask(250 * MILLISECOND, scenario.dropMessages(Scenario.RESOLVE));
-        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+        commitWithoutResolve();
         scenario.dropReplication(scenario.getLeader(NEIGHBOR_SHARD), NEIGHBOR_SHARD);
         scenario.startWrite(
                 SITE_A, scenario.createTransaction(scenario.createKey(NEIGHBOR_SHARD), pendingKey), _ -> {});
@@ -213,6 +232,16 @@ class FalseConflictTest {
         scenario.scheduler.runFor(3 * SECOND);
         Scenario.killMachine(scenario.getLeader(COORDINATOR_SHARD));
         scenario.commitWrite(SITE_B, scenario.createTransaction(scenario.createKey(REMOTE_SHARD)));
+    }
+
+    private Write commitWithoutResolve() {
+        Write write = scenario.createTransaction(key);
+        Runnable deliverResolves = scenario.dropMessages(Scenario.RESOLVE);
+        scenario.commitWrite(SITE_A, write);
+        scenario.scheduler.runFor(5 * MILLISECOND);
+        deliverResolves.run();
+        assertThat(scenario.getMarkCount()).isEqualTo(1);
+        return write;
     }
 
     private void delayResolves(int delayMillis) {
