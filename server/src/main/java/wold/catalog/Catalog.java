@@ -24,9 +24,6 @@ public interface Catalog {
     /** Returns a time that the wall clocks of two other sites have passed, by their last readings, or 0 without two readings. */
     long getOtherSitesWallMillis();
 
-    /** Returns the latest time by this node's clock and those of other sites' reachable nodes, or {@link Long#MAX_VALUE} if it has read none. */
-    long getMaxWallMillis();
-
     /** Returns the cached map's version. Every later call of a getter sees that version or a newer one. */
     long getVersion();
 

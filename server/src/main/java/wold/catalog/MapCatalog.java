@@ -1,5 +1,7 @@
 package wold.catalog;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -7,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
+import wold.item.TableHistory;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.CoalescingQueue;
@@ -72,11 +75,6 @@ public final class MapCatalog implements Catalog {
     @Override
     public long getOtherSitesWallMillis() {
         return siteClocks.getOtherSitesWallMillis();
-    }
-
-    @Override
-    public long getMaxWallMillis() {
-        return siteClocks.getMaxWallMillis();
     }
 
     @Override
@@ -207,7 +205,7 @@ public final class MapCatalog implements Catalog {
         activateTables(map -> renameTables(map, publications), callback);
     }
 
-    /** A request whose stamp precedes a table's activation cannot change it, so the answer waits until stamps have advanced. */
+    /** A request whose stamp or date does not follow a table's activation cannot change it, so the answer waits until both have advanced. */
     private void activateTables(MapChange change, Consumer<MapStatus> callback) {
         long[] activationMillis = {0};
         metadata.updateMap(
@@ -217,13 +215,28 @@ public final class MapCatalog implements Catalog {
                     return change.applyTo(map);
                 },
                 status -> {
-                    long delayMillis = activationMillis[0] + ACTIVATION_DELAY_MILLIS - database.getClusterMillis();
-                    if (requester != null && status == MapStatus.OK && delayMillis > 0) {
-                        context.timers().scheduleTask(delayMillis, () -> callback.accept(status));
+                    if (requester != null && status == MapStatus.OK) {
+                        awaitLaterRequestTime(
+                                activationMillis[0], requester.signedSeconds(), () -> callback.accept(status));
                     } else {
                         callback.accept(status);
                     }
                 });
+    }
+
+    /** The wall clock only shortens the wait, for clients with a timeout of 1 s. If it is ahead of the client's, a change needs a retry. */
+    private void awaitLaterRequestTime(long activationMillis, long signedSeconds, Runnable task) {
+        long ageMillis = database.getClusterMillis() - activationMillis;
+        long dateDelayMillis = Math.min(
+                TableHistory.DATE_RESOLUTION_MILLIS - ageMillis,
+                SECONDS.toMillis(signedSeconds + 1) - context.loop().clock().getWallMillis());
+        long delayMillis = Math.max(ACTIVATION_DELAY_MILLIS - ageMillis, dateDelayMillis);
+        if (delayMillis > 0) {
+            context.timers()
+                    .scheduleTask(delayMillis, () -> awaitLaterRequestTime(activationMillis, signedSeconds, task));
+        } else {
+            task.run();
+        }
     }
 
     private TableDefinition stampActivation(TableDefinition table, RestorePoint restorePoint) {

@@ -2,16 +2,12 @@ package wold.catalog;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import wold.metadata.ControlContext;
 import wold.metadata.ControlMessage.WallTime;
 import wold.metadata.ControlMessage.WallTimeRequest;
@@ -26,33 +22,17 @@ public final class SiteClocks {
     private static final long MAX_READING_AGE_NANOS = SECONDS.toNanos(5);
     private static final int POLLED_NODES_PER_SITE = 2;
 
-    /** Within this many poll intervals, a resumed node has new readings. */
-    private static final int MAX_CLUSTER_OFFSET_COUNT = 10;
-
     private record Reading(long wallMillis, long requestNanos) {}
-
-    /**
-     * From this node's monotonic clock to the wall clocks of the other sites.
-     *
-     * @param medianMillis of the newest probes from each other site, however old; it needs two sites
-     * @param maxMillis among the nodes that still answer, since the wrong clock of a lost node is never corrected
-     * @param arrivalNanos that of the newest reading
-     */
-    private record Offsets(OptionalLong medianMillis, long maxMillis, long arrivalNanos) {}
 
     private final ControlContext context;
     private final Map<String, Reading> readingBySite = new TreeMap<>();
     private final PeerStatus peers;
-    private final LongSupplier clusterMillis;
-
-    /** Recent offsets from cluster time to the latest wall clock. Unlike {@link #offsets}, they remain valid after a suspension. */
-    private final ArrayDeque<Long> clusterOffsetsMillis = new ArrayDeque<>();
 
     private long nextPollNanos;
-    private @Nullable Offsets offsets;
+    /** From this node's monotonic clock to the newest readings of both other sites, however old. */
+    private OptionalLong medianOffsetMillis = OptionalLong.empty();
 
-    public SiteClocks(ControlContext context, PeerStatus peers, LongSupplier clusterMillis) {
-        this.clusterMillis = clusterMillis;
+    public SiteClocks(ControlContext context, PeerStatus peers) {
         this.peers = peers;
         this.context = context;
         nextPollNanos = context.getNanos();
@@ -64,15 +44,7 @@ public final class SiteClocks {
             return;
         }
         nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-        Offsets previousOffsets = offsets;
-        offsets = computeOffsets();
-        // Old readings can precede a suspension, and must not replace the offsets from that time.
-        if (offsets != null && (previousOffsets == null || offsets.arrivalNanos() != previousOffsets.arrivalNanos())) {
-            clusterOffsetsMillis.addLast(computeMaxWallMillis(offsets) - clusterMillis.getAsLong());
-            if (clusterOffsetsMillis.size() > MAX_CLUSTER_OFFSET_COUNT) {
-                clusterOffsetsMillis.removeFirst();
-            }
-        }
+        medianOffsetMillis = computeOffsetMillis();
         if (context.self().gatewayOnly()
                 || context.getMap().tables().values().stream().allMatch(table -> table.timeToLiveAttribute() == null)) {
             return;
@@ -88,8 +60,7 @@ public final class SiteClocks {
         }
     }
 
-    /** Returns null without a reading from another site. */
-    private @Nullable Offsets computeOffsets() {
+    private OptionalLong computeOffsetMillis() {
         Map<String, List<WallReading>> readingsBySite = new TreeMap<>();
         for (WallReading reading : peers.getWallReadings()) {
             NodeEntry node = context.getTopology().getNode(reading.nodeId());
@@ -99,21 +70,13 @@ public final class SiteClocks {
                         .add(reading);
             }
         }
-        if (readingsBySite.isEmpty()) {
-            return null;
-        }
+
         List<long[]> offsetsBySite = readingsBySite.values().stream()
                 .map(SiteClocks::listOffsetsMillis)
                 .toList();
-        List<WallReading> readings =
-                readingsBySite.values().stream().flatMap(List::stream).toList();
-        long[] recentOffsets = listOffsetsMillis(readings);
-        return new Offsets(
-                offsetsBySite.size() < 2
-                        ? OptionalLong.empty()
-                        : OptionalLong.of(computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast())),
-                recentOffsets[recentOffsets.length - 1],
-                findNewestArrivalNanos(readings));
+        return offsetsBySite.size() < 2
+                ? OptionalLong.empty()
+                : OptionalLong.of(computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast()));
     }
 
     private static long findNewestArrivalNanos(List<WallReading> readings) {
@@ -146,23 +109,7 @@ public final class SiteClocks {
 
     /** See {@link Catalog#getOtherSitesWallMillis}. */
     long getOtherSitesWallMillis() {
-        return offsets == null || offsets.medianMillis().isEmpty()
-                ? 0
-                : context.getNanos() / 1_000_000 + offsets.medianMillis().getAsLong();
-    }
-
-    /** See {@link Catalog#getMaxWallMillis}. */
-    long getMaxWallMillis() {
-        return offsets == null
-                ? Long.MAX_VALUE
-                : Math.max(
-                        computeMaxWallMillis(offsets),
-                        clusterMillis.getAsLong() + Collections.max(clusterOffsetsMillis));
-    }
-
-    private long computeMaxWallMillis(Offsets siteOffsets) {
-        return Math.max(
-                context.loop().clock().getWallMillis(), context.getNanos() / 1_000_000 + siteOffsets.maxMillis());
+        return medianOffsetMillis.isEmpty() ? 0 : context.getNanos() / 1_000_000 + medianOffsetMillis.getAsLong();
     }
 
     public void handleRequest(int senderId, WallTimeRequest request) {

@@ -16,8 +16,7 @@ public record TableHistory(
         RestorePoint restorePoint) {
     public static final TableHistory EMPTY = new TableHistory(0, 0, 0, false, RestorePoint.NONE);
 
-    /** Twice the time for which a signature is valid if its client's clock is ahead by the permitted skew. */
-    public static final long MAX_REQUEST_DELAY_MILLIS = 1_200_000;
+    public static final int DATE_RESOLUTION_MILLIS = 1_000;
 
     public TableHistory withNextSettingsVersion() {
         return new TableHistory(activationMillis, activationSignedSeconds, settingsVersion + 1, restored, restorePoint);
@@ -30,5 +29,10 @@ public record TableHistory(
     /** Records that the table gets its name at {@code clusterMillis}. */
     public TableHistory withActivation(long clusterMillis, long signedSeconds, RestorePoint newRestorePoint) {
         return new TableHistory(clusterMillis, Math.max(0, signedSeconds), settingsVersion, restored, newRestorePoint);
+    }
+
+    /** Returns the time from {@code clusterMillis} until the clock that dated the activation must show a later date. */
+    public int getMillisUntilLaterDate(long clusterMillis) {
+        return Math.clamp(activationMillis + DATE_RESOLUTION_MILLIS - clusterMillis, 0, DATE_RESOLUTION_MILLIS);
     }
 }

@@ -92,7 +92,7 @@ public final class PlacementHost implements MessageHandler, Membership {
         ExpressionCompiler compiler = new ExpressionCompiler();
         metadata = new MetadataClient(context, database, compiler);
         dropper = new TableDropper(context, database, metadata);
-        siteClocks = new SiteClocks(context, collaborators.peers(), database::getClusterMillis);
+        siteClocks = new SiteClocks(context, collaborators.peers());
         catalog = new MapCatalog(context, database, metadata, dropper, siteClocks, null);
         health = new HealthMonitor(context, collaborators.getLeaderStatus());
         expiry = new ItemExpiry(

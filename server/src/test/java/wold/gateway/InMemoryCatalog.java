@@ -48,11 +48,6 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public long getMaxWallMillis() {
-        return Long.MAX_VALUE;
-    }
-
-    @Override
     public long getOtherSitesWallMillis() {
         return 0;
     }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 import wold.gateway.signature.RequestSigner;
@@ -150,7 +151,11 @@ public final class SimulatedHttpClient {
 
     /** Sends attempts to random loops until one gets a reply that is not retryable. */
     public void repeatCall(String operation, String body, Consumer<Reply> callback) {
-        sendAttempt(createCall(operation, body), 1, callback);
+        repeatCall(operation, body, Reply::isRetryable, callback);
+    }
+
+    public void repeatCall(String operation, String body, Predicate<Reply> isRetryable, Consumer<Reply> callback) {
+        sendAttempt(createCall(operation, body), 1, isRetryable, callback);
     }
 
     /** Runs the simulation until the call has succeeded, and returns its response. */
@@ -179,10 +184,10 @@ public final class SimulatedHttpClient {
         return itemsByName;
     }
 
-    private void sendAttempt(Call call, int attemptNumber, Consumer<Reply> callback) {
+    private void sendAttempt(Call call, int attemptNumber, Predicate<Reply> isRetryable, Consumer<Reply> callback) {
         Consumer<Reply> handleReply = addTimeout(reply -> {
-            if (reply.isRetryable()) {
-                scheduleRetry(() -> sendAttempt(call, attemptNumber + 1, callback));
+            if (isRetryable.test(reply)) {
+                scheduleRetry(() -> sendAttempt(call, attemptNumber + 1, isRetryable, callback));
             } else {
                 callback.accept(reply);
             }

@@ -26,7 +26,7 @@ public final class Failures {
             "Requested resource not found: a table was deleted during the request");
     public static final Response NEWER_TABLE = ApiError.UNAVAILABLE.toResponse(
             NOT_STARTED
-                    + "by its arrival or its X-Amz-Date, it may have been sent before the table of this name was created. Sign it again, and check the clients' clocks");
+                    + "by its arrival or its X-Amz-Date, it may have been sent before the table of this name was created. Sign it again and check the clients' clocks, or send its TableId");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
             "The outcome of this request is unknown: no answer arrived before its deadline. It may or may not apply");
 

@@ -13,15 +13,14 @@ class RequestTimeTest {
     private static final long ACTIVATION_CLUSTER_MILLIS = 5_000;
 
     @ParameterizedTest
-    @CsvSource({"1199999,0,true", "1200000,0,false", "1199999,2,true", "1200000,2,false"})
-    void ignoresTheDateOfTheActivationAfterTwentyMinutes(
-            long ageMillis, int restartCount, boolean mayPrecedeActivation) {
+    @CsvSource({"0,0,0,true", "0,0,1,false", "-1,0,1,true", "86400000,0,0,true", "86400000,2,-1,true", "-1,2,1,false"})
+    void requiresALaterDateAndNoEarlierArrivalAtAnyAge(
+            long ageMillis, int restartCount, long dateOffsetSeconds, boolean mayPrecedeActivation) {
         TableHistory history =
                 TableHistory.EMPTY.withActivation(ACTIVATION_CLUSTER_MILLIS, ACTIVATION_SECONDS, RestorePoint.NONE);
         var requestTime = new RequestTime(
                 ACTIVATION_CLUSTER_MILLIS + ageMillis + restartCount * ClusterClock.RESTART_SKIP_MILLIS,
-                ACTIVATION_SECONDS - 1,
-                ACTIVATION_SECONDS * 1000 + ageMillis);
+                ACTIVATION_SECONDS + dateOffsetSeconds);
         assertThat(requestTime.mayPrecedeActivation(history)).isEqualTo(mayPrecedeActivation);
     }
 }

@@ -68,9 +68,25 @@ final class TableCycleWorkload implements HttpWorkload {
             client.repeatCall("DescribeTable", TABLE, reply -> {
                 checkTableIsActive(reply);
                 sendDeletionToPausedLoops();
-                client.repeatCall("DeleteTable", TABLE, this::handleDeletion);
+                sendDeletion(reply.body().at("/Table/TableId").asString());
             });
         }
+    }
+
+    /** After a jump of a wall clock, the creation's date can be hours ahead, and only the TableId overrides it. */
+    private void sendDeletion(String tableId) {
+        client.repeatCall("DeleteTable", TABLE, reply -> reply.isRetryable() && !isRefusedByDate(reply), reply -> {
+            if (isRefusedByDate(reply)) {
+                client.repeatCall(
+                        "DeleteTable", "{'TableName':'cycled','TableId':'" + tableId + "'}", this::handleDeletion);
+            } else {
+                handleDeletion(reply);
+            }
+        });
+    }
+
+    private static boolean isRefusedByDate(Reply reply) {
+        return reply.body().toString().contains("sent before the table");
     }
 
     /** Stands for earlier attempts that have timed out. */

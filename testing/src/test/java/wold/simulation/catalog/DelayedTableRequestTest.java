@@ -3,6 +3,7 @@ package wold.simulation.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,23 +62,52 @@ class DelayedTableRequestTest {
     }
 
     @Test
-    void acceptsTheDateOfTheCreationOnlyWithoutADelay() {
+    void refusesTheDateOfTheCreationOnceARetryWouldHaveALaterOne() {
+        scenario.scheduler.runFor(2 * SECOND);
+        long creationNanos = scenario.scheduler.getNanos();
         signRequests(0, null);
         sendSuccessfulRequest("CreateTable", DEFINITION);
-        sendSuccessfulRequest("UpdateTimeToLive", EXPIRY.formatted(true));
-        scenario.scheduler.runFor(SECOND);
         assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("was not started");
+        assertThat(scenario.scheduler.getNanos() - creationNanos).isBetween(SECOND, SECOND * 5 / 4);
         signRequests(1, null);
         sendSuccessfulRequest("DeleteTable", TABLE);
     }
 
-    @Test
-    void acceptsAChangeSoonAfterACreationByAClockThatWasAhead() {
+    @ParameterizedTest
+    @CsvSource({"10, 0", "450, 0", "950, 0", "10, 7000", "950, 60"})
+    void acceptsTheFirstAttemptOfAChangeThatFollowsTheResponseOfTheCreation(long phaseMillis, long clockLeadMillis) {
+        scenario.scheduler.runFor(
+                SECOND - scenario.scheduler.getNanos() % SECOND + phaseMillis * Scheduler.MILLISECOND);
+        for (String operation : List.of("CreateTable", "DeleteTable")) {
+            signRequests((scenario.scheduler.getNanos() + clockLeadMillis * Scheduler.MILLISECOND) / SECOND, operation);
+            sendSuccessfulRequest(operation, operation.equals("CreateTable") ? DEFINITION : TABLE);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DeleteTable | {'TableName':'orders'}
+            UpdateTable | {'TableName':'orders','ConflictMode':'PIPELINED'}
+            UpdateTimeToLive | {'TableName':'orders','TimeToLiveSpecification':{'Enabled':true,'AttributeName':'t'}}
+            """)
+    void acceptsAnyDateWithTheIdOfTheTable(String operation, String body) {
+        String firstId = createTable();
+        sendSuccessfulRequest("DeleteTable", TABLE);
         signRequests(86_400, null);
-        sendSuccessfulRequest("CreateTable", DEFINITION);
+        String secondId = createTable();
         scenario.scheduler.runFor(30 * SECOND);
         signRequests(scenario.scheduler.getNanos() / SECOND, null);
-        sendSuccessfulRequest("DeleteTable", TABLE);
+        String bodyWithId = "{'TableId':'%s'," + body.substring(1);
+        assertThat(api.sendRequest(operation, body).toString()).contains("was not started");
+        assertThat(api.sendRequest(operation, bodyWithId.formatted(firstId)).toString())
+                .contains("ResourceNotFoundException", firstId);
+        sendSuccessfulRequest(operation, bodyWithId.formatted(secondId));
+    }
+
+    private String createTable() {
+        return api.sendRequest("CreateTable", DEFINITION)
+                .requiredAt("/TableDescription/TableId")
+                .asString();
     }
 
     /** The clock of the deleting client is ahead, so only the invocation id identifies its delayed attempt. */
@@ -169,9 +199,6 @@ class DelayedTableRequestTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L17: after 25 s, lagging sites take the creation's date for a wrong one",
-            withExceptions = AssertionError.class)
     void keepsNewerTableAfterLongNetworkDelayIfEverySitesClockLags() {
         scenario.cluster.machines.forEach(machine -> machine.wallOffsetMillis = -120_000);
         assertNewerTableRemains(40, 0);
@@ -213,8 +240,11 @@ class DelayedTableRequestTest {
     @CsvSource({"0, 0", "300, 0", "600, 0", "0, 13", "300, 13", "600, 13"})
     void keepsNewerTableDirectlyAfterTheGatewaysSuspension(int startMillis, int isolationSeconds) {
         scenario.scheduler.runFor(3 * SECOND + startMillis * Scheduler.MILLISECOND);
-        SimulatedProcess gateway =
-                scenario.cluster.listSite(Scenario.SITE_B).getFirst().getProcess();
+        assertRefusalAfterSuspension(
+                scenario.cluster.listSite(Scenario.SITE_B).getFirst().getProcess(), isolationSeconds);
+    }
+
+    private void assertRefusalAfterSuspension(SimulatedProcess gateway, int isolationSeconds) {
         gateway.suspendFor(60 * SECOND);
         signRequests(5, null);
         sendSuccessfulRequest("CreateTable", DEFINITION);
@@ -228,23 +258,30 @@ class DelayedTableRequestTest {
         assertThat(api.sendRequest("DeleteTable", TABLE).toString()).contains("was not started");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 200, 300, 500, 900})
+    void keepsNewerTableAtAGatewayThatWasSuspendedDirectlyAfterItsStart(int uptimeMillis) {
+        SimulatedMachine machine = scenario.cluster.listSite(Scenario.SITE_B).getFirst();
+        machine.killProcess(SECOND);
+        scenario.scheduler.runFor(SECOND + uptimeMillis * Scheduler.MILLISECOND);
+        assertRefusalAfterSuspension(machine.getProcess(), 13);
+    }
+
     @Test
     void keepsNewerTableAfterAPauseThatFollowsALossOfPings() {
         assertNewerTableRemainsAfterSuspension(0);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L17: suspended nodes stamp the creation with a cluster time that lags the paused gateway's",
-            withExceptions = AssertionError.class)
     void keepsNewerTableAfterAPauseThatFollowsASuspensionOfAllOtherNodes() {
         assertNewerTableRemainsAfterSuspension(900);
     }
 
-    /** The gateway stamps a deletion and pauses before its time has reached another node. All dates are equal. */
+    /** The gateway stamps a deletion and pauses before its time has reached another node. Its date is that of the second creation. */
     private void assertNewerTableRemainsAfterSuspension(long suspensionMillis) {
         signRequests(0, null);
         sendSuccessfulRequest("CreateTable", DEFINITION);
+        signRequests(1, null);
         SimulatedMachine gateway = scenario.cluster.listSite(Scenario.SITE_C).getFirst();
         scenario.cluster.network.partitions.add((sender, _) -> sender.equals(gateway));
         scenario.cluster

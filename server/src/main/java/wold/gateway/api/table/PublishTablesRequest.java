@@ -11,7 +11,6 @@ import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
-import wold.gateway.json.Violations;
 import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
@@ -62,8 +61,8 @@ public final class PublishTablesRequest implements Runnable {
                 case "DeletionProtectionEnabled" -> deletionProtected = json.readBoolean();
                 case "TimeToLiveAttributeName" -> timeToLiveAttribute = CreateTableRequest.readAttributeName(json);
                 case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
-                case "StagingTableId" -> stagingTableId = parseTableId(name, json.readString());
-                case "SourceTableId" -> sourceTableId = parseTableId(name, json.readString());
+                case "StagingTableId" -> stagingTableId = TableTarget.parseTableId(name, json.readString());
+                case "SourceTableId" -> sourceTableId = TableTarget.parseTableId(name, json.readString());
                 case "SkipResendCheck" -> skipsResendCheck = json.readBoolean();
                 case "Epoch" -> epoch = json.readInt(0, Integer.MAX_VALUE);
                 default -> throw json.createUnsupportedError();
@@ -87,13 +86,6 @@ public final class PublishTablesRequest implements Runnable {
                 sourceTableId,
                 sourceTableId == null ? 0 : Parameters.require(epoch, "Epoch"),
                 skipsResendCheck);
-    }
-
-    private static UUID parseTableId(String memberName, String text) {
-        if (!text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")) {
-            throw Violations.createError(memberName, text, "be the TableId of a table description");
-        }
-        return UUID.fromString(text);
     }
 
     @Override

@@ -21,6 +21,7 @@ import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.ValidationException;
 import wold.metadata.MapStatus;
+import wold.transaction.client.Database;
 
 /** DescribeTable, ListTables, UpdateTable and DeleteTable. */
 public final class TableRequests {
@@ -76,33 +77,36 @@ public final class TableRequests {
 
     public static Runnable prepareUpdate(Call call) {
         JsonReader json = call.getJson();
-        String tableName = null;
-        Boolean enabled = null;
-        ConflictMode conflictMode = null;
-        boolean hasSetting = false;
-        for (String name; (name = json.nextMember()) != null; ) {
-            hasSetting |= !name.equals("TableName");
+        var settings = new Object() {
+            @Nullable
+            Boolean deletionProtected;
+
+            @Nullable
+            ConflictMode conflictMode;
+
+            boolean isEmpty = true;
+        };
+        TableTarget target = TableTarget.readRequest(json, name -> {
+            settings.isEmpty = false;
             switch (name) {
-                case "TableName" -> tableName = json.readString();
-                case "DeletionProtectionEnabled" -> enabled = json.readBoolean();
-                case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
+                case "DeletionProtectionEnabled" -> settings.deletionProtected = json.readBoolean();
+                case "ConflictMode" -> settings.conflictMode = json.readEnum(ConflictMode.values());
                 default -> TableSettings.readSetting(json, name);
             }
-        }
-        String name = Tables.parseName(tableName);
-        if (!hasSetting) {
+        });
+        if (settings.isEmpty) {
             throw new ValidationException(
                     "At least one of DeletionProtectionEnabled, ConflictMode or another table setting is required");
         }
-        return createUpdateTask(call, name, enabled, conflictMode);
+        return createUpdateTask(call, target, settings.deletionProtected, settings.conflictMode);
     }
 
     /** A null parameter leaves its property unchanged. */
     private static Runnable createUpdateTask(
-            Call call, String name, @Nullable Boolean deletionProtected, @Nullable ConflictMode conflictMode) {
+            Call call, TableTarget target, @Nullable Boolean deletionProtected, @Nullable ConflictMode conflictMode) {
         return () -> updateTable(
                 call,
-                name,
+                target,
                 table -> table.withSettings(
                         Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
                         table.timeToLiveAttribute(),
@@ -111,10 +115,10 @@ public final class TableRequests {
     }
 
     public static Runnable prepareDelete(Call call) {
-        String name = readTableName(call);
+        TableTarget target = TableTarget.readRequest(call.getJson());
         return () -> readTableToChange(
                 call,
-                name,
+                target,
                 table -> call.getCatalog().deleteTable(table, status -> {
                     if (status == MapStatus.OK) {
                         // A concurrent update may have cleared the protection after this call's read.
@@ -123,7 +127,7 @@ public final class TableRequests {
                                 .withState(table.id(), true);
                         respondWithTable(call, "TableDescription", deleted, null);
                     } else {
-                        respondWithFailure(call, status, name);
+                        respondWithFailure(call, status, target.name());
                     }
                 }));
     }
@@ -138,15 +142,19 @@ public final class TableRequests {
     }
 
     /** A request can wait in a paused node or in the network while its client repeats it elsewhere, and then creates a table of that name. */
-    private static void readTableToChange(Call call, String name, Consumer<TableDefinition> onFound) {
+    private static void readTableToChange(Call call, TableTarget target, Consumer<TableDefinition> onFound) {
         call.refreshCatalog(() -> {
-            TableDefinition table = call.getContext().catalog().getTable(name);
-            if (table == null) {
+            TableDefinition table = call.getContext().catalog().getTable(target.name());
+            if (table == null || !target.matchesTable(table)) {
                 call.getCatalog()
-                        .recordCall(status ->
-                                respondWithFailure(call, status == MapStatus.OK ? MapStatus.NOT_FOUND : status, name));
-            } else if (call.getRequestTime().mayPrecedeActivation(table.history())) {
-                call.sendResponse(Failures.NEWER_TABLE);
+                        .recordCall(status -> call.sendResponse(Failures.describeStatus(
+                                status == MapStatus.OK ? MapStatus.NOT_FOUND : status, target.formatSubject(), "")));
+            } else if (target.tableId() == null && call.getRequestTime().mayPrecedeActivation(table.history())) {
+                // An SDK can use up its retries within the second of the creation's date.
+                Database database = call.getContext().database();
+                database.scheduleResend(
+                        table.history().getMillisUntilLaterDate(database.getClusterMillis()),
+                        () -> call.sendResponse(Failures.NEWER_TABLE));
             } else {
                 onFound.accept(table);
             }
@@ -155,18 +163,18 @@ public final class TableRequests {
 
     /** Changes the table and passes its new definition to {@code onUpdated}, or responds with an error. */
     static void updateTable(
-            Call call, String name, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
+            Call call, TableTarget target, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
         // The last evaluation is the one that commits. The cache can have later changes too.
         TableDefinition[] updatedTable = new TableDefinition[1];
         readTableToChange(
                 call,
-                name,
+                target,
                 table -> call.getCatalog()
                         .updateTable(table, current -> updatedTable[0] = applyChange(current, change), status -> {
                             if (status == MapStatus.OK) {
                                 onUpdated.accept(updatedTable[0]);
                             } else {
-                                respondWithFailure(call, status, name);
+                                respondWithFailure(call, status, target.name());
                             }
                         }));
     }

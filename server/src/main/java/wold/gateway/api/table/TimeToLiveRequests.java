@@ -2,7 +2,6 @@ package wold.gateway.api.table;
 
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
-import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.item.TableDefinition;
@@ -38,16 +37,14 @@ public final class TimeToLiveRequests {
 
     public static Runnable prepareUpdate(Call call) {
         JsonReader json = call.getJson();
-        String tableName = null;
-        Specification specification = null;
-        for (String name; (name = json.nextMember()) != null; ) {
-            switch (name) {
-                case "TableName" -> tableName = json.readString();
-                case SPECIFICATION -> specification = readSpecification(json);
-                default -> throw json.createUnsupportedError();
+        var specification = new Specification[1];
+        TableTarget target = TableTarget.readRequest(json, name -> {
+            if (!name.equals(SPECIFICATION)) {
+                throw json.createUnsupportedError();
             }
-        }
-        return createUpdateTask(call, Tables.parseName(tableName), Parameters.require(specification, SPECIFICATION));
+            specification[0] = readSpecification(json);
+        });
+        return createUpdateTask(call, target, Parameters.require(specification[0], SPECIFICATION));
     }
 
     private static Specification readSpecification(JsonReader json) {
@@ -65,11 +62,11 @@ public final class TimeToLiveRequests {
                 Parameters.require(enabled, "Enabled"), Parameters.require(attributeName, "AttributeName"));
     }
 
-    private static Runnable createUpdateTask(Call call, String tableName, Specification specification) {
+    private static Runnable createUpdateTask(Call call, TableTarget target, Specification specification) {
         String newAttribute = specification.enabled() ? specification.attributeName() : null;
         return () -> TableRequests.updateTable(
                 call,
-                tableName,
+                target,
                 table -> specification.appliesTo(table)
                         ? table.withSettings(table.deletionProtected(), newAttribute, table.conflictMode())
                         : table,

@@ -1,0 +1,52 @@
+package wold.gateway.api.table;
+
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.gateway.api.Tables;
+import wold.gateway.json.JsonReader;
+import wold.gateway.json.Violations;
+import wold.item.TableDefinition;
+
+/**
+ * The table that a request changes.
+ *
+ * @param tableId the {@link TableDefinition#computeUuid} that the table must have, or null for any
+ */
+record TableTarget(String name, @Nullable UUID tableId) {
+    /** Reads the rest of a request. {@code readOtherMember} gets the name of each member but TableName and TableId. */
+    static TableTarget readRequest(JsonReader json, Consumer<String> readOtherMember) {
+        String tableName = null;
+        UUID tableId = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "TableName" -> tableName = json.readString();
+                case "TableId" -> tableId = parseTableId(name, json.readString());
+                default -> readOtherMember.accept(name);
+            }
+        }
+        return new TableTarget(Tables.parseName(tableName), tableId);
+    }
+
+    /** Reads a request without other members. */
+    static TableTarget readRequest(JsonReader json) {
+        return readRequest(json, _ -> {
+            throw json.createUnsupportedError();
+        });
+    }
+
+    static UUID parseTableId(String memberName, String text) {
+        if (!text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")) {
+            throw Violations.createError(memberName, text, "be the TableId of a table description");
+        }
+        return UUID.fromString(text);
+    }
+
+    boolean matchesTable(TableDefinition table) {
+        return table.name().equals(name) && (tableId == null || tableId.equals(table.computeUuid()));
+    }
+
+    String formatSubject() {
+        return "Table: " + name + (tableId == null ? "" : " with TableId " + tableId);
+    }
+}
