@@ -59,7 +59,7 @@ They are no longer recorded, so a delayed attempt of one can create an empty tab
 That exemption at first covered keys too, so a late attempt recreated a revoked id (`refused_creation_recreates_revoked_key`, by the next model tester).
 `keepsAKeyRevokedAfterACopyOfARefusedCreation` failed before, and the script passes.
 
-## A pause beside a suspension (open)
+## A pause beside a suspension
 
 **Found by** simulator seed 2,735,883 on 859e992. Two sites were suspended for 330 ms while the gateway was paused, so their cluster time and their wall clocks lagged the gateway's.
 The new table's activation, 2,827 ms, preceded the stamp of the waiting `DeleteTable`, 3,130 ms, which deleted it.
@@ -96,3 +96,29 @@ only the nodes that still answer, and needs only one other site, which removes t
 
 A further model tester resumed the node in an isolated site (`resumed_node_in_isolated_site`), where old readings replaced all ten offsets. Only a new reading now adds one, at no cost.
 The test of the suspension has that case too.
+
+## No node's wall clock decides (0.4.0)
+
+**Problem.** Each repair since the first served two allowances: an equal date counted as later for 1.5 s, and a creation's date counted as at most 25 s ahead of the nodes' clocks.
+A further schedule broke the second. A node that was suspended directly after its start had no offset from cluster time, and deleted a newer table in 6 of 6 runs on real processes.
+
+**Fix.** A change is refused if its date is not later than the creation's, at any age. Both allowances, the limit of 20 minutes and the nodes' latest wall time are deleted.
+A `TableId` parameter replaces the comparison, so that a creator's wrong clock locks nobody out.
+
+The difficulty is a client that creates a table and changes it within the same second. The options were compared on paper:
+
+| option | who fails |
+| --- | --- |
+| Refuse at once | SDKs with three quick attempts, such as JavaScript's |
+| Delay the refusal until 1 s after the creation | Clients without retries, and the .NET SDK, whose retry keeps its date |
+| Answer `CreateTable` after a full second | Every call with a timeout of 1 s, such as the examples' |
+| Answer it once the node's wall clock has left the signed second, after 1 s at most, and delay the refusal too (chosen) | With a timeout of 1 s, a creation that is signed in the first milliseconds of a second, or by a leading clock, needs a retry |
+
+The wall clock only shortens that wait. It never permits a change.
+
+**Tests.** In `DelayedTableRequestTest`, the expected failures `keepsNewerTableAfterLongNetworkDelayIfEverySitesClockLags` and `keepsNewerTableAfterAPauseThatFollowsASuspensionOfAllOtherNodes` pass.
+The setup of the second now dates its own deletion after the first creation. `keepsNewerTableAtAGatewayThatWasSuspendedDirectlyAfterItsStart` fails on f33c1e6.
+The two tests of the allowances became `refusesTheDateOfTheCreationOnceARetryWouldHaveALaterOne` and `acceptsAnyDateWithTheIdOfTheTable`, and `RequestTimeTest` no longer expects the check to end.
+The simulator's client sends `TableId` after a refusal by date. Its waiting copies still have only the name.
+
+**Cost.** `CreateTable` and `PublishTables` take 0.4 to 1 s instead of 0.4 s, and about 1 s each in a sequence. A creator's clock lead delays changes by name for as long.
