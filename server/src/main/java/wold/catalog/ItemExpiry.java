@@ -14,12 +14,14 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
+import wold.item.HashRange;
 import wold.item.Items;
-import wold.item.KeyLayout;
 import wold.item.KeySchema;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.item.Value;
 import wold.item.ValueType;
@@ -37,7 +39,6 @@ import wold.transaction.protocol.Result;
 public final class ItemExpiry {
     private static final int MAX_CONCURRENT_PAGES = 8;
     private static final int PAGE_ROWS = 128;
-    private static final int START_POSITION_COUNT = 1024;
 
     /** What the read of a page costs, in rows, even if it is empty. */
     private static final int PAGE_OVERHEAD_ROWS = 8;
@@ -119,18 +120,20 @@ public final class ItemExpiry {
 
     private void enqueueScans(TableDefinition table) {
         String attribute = table.timeToLiveAttribute();
-        int shardCount = context.getTopology().getShardCount();
-        for (int shard = 0; attribute != null && shard < shardCount; shard++) {
-            if (isLeader.test(shard) && unfinishedScanIds.add(new ScanId(table.id(), shard))) {
+        ShardRanges shardRanges = context.getTopology().getRanges();
+        for (int shard = 0; attribute != null && shard < shardRanges.getGroupCount(); shard++) {
+            if (shardRanges.isDataShard(shard)
+                    && isLeader.test(shard)
+                    && unfinishedScanIds.add(new ScanId(table.id(), shard))) {
                 // A leader change or a refused page ends a pass. With a fixed start, a large shard's last rows might
                 // never be read.
-                int partCount = shardCount * START_POSITION_COUNT;
-                int startPart =
-                        shard * START_POSITION_COUNT + context.loop().random().nextInt(1, START_POSITION_COUNT);
-                byte[] startKey = KeyLayout.createBound(table.id(), startPart, partCount);
-                List<KeyRange> ranges = List.of(
-                        new KeyRange(startKey, KeyLayout.createBound(table.id(), shard + 1, shardCount)),
-                        new KeyRange(KeyLayout.createBound(table.id(), shard, shardCount), startKey));
+                HashRange hashes = shardRanges.getRange(shard);
+                long startHash = context.loop().random().nextLong(hashes.start(), hashes.end());
+                List<KeyRange> ranges = Stream.of(
+                                new HashRange(startHash, hashes.end()), new HashRange(hashes.start(), startHash))
+                        .filter(part -> part.start() < part.end())
+                        .map(part -> part.createKeyRange(table.id()))
+                        .toList();
                 scans.add(new Scan(table, attribute, shard, new ArrayDeque<>(ranges)));
             }
         }

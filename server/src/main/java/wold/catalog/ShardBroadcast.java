@@ -16,9 +16,9 @@ final class ShardBroadcast {
     private final ControlContext context;
     private final BiConsumer<Integer, Consumer<Result>> request;
     private final Consumer<MapStatus> callback;
-    private final int shardCount;
+    private final int[] shards;
     private long lastProgressNanos;
-    private int nextShard;
+    private int nextIndex;
     private int committedCount;
     private boolean failed;
 
@@ -27,7 +27,7 @@ final class ShardBroadcast {
         this.context = context;
         this.request = request;
         this.callback = callback;
-        shardCount = context.getTopology().getShardCount();
+        shards = context.getTopology().getRanges().streamDataShards().toArray();
         lastProgressNanos = context.getNanos();
     }
 
@@ -38,8 +38,8 @@ final class ShardBroadcast {
     }
 
     private void sendToNextShard() {
-        if (nextShard < shardCount) {
-            sendRequest(nextShard++);
+        if (nextIndex < shards.length) {
+            sendRequest(shards[nextIndex++]);
         }
     }
 
@@ -54,7 +54,7 @@ final class ShardBroadcast {
         if (result instanceof Result.Committed) {
             lastProgressNanos = context.getNanos();
             sendToNextShard();
-            if (++committedCount == shardCount) {
+            if (++committedCount == shards.length) {
                 callback.accept(MapStatus.OK);
             }
         } else if (context.getNanos() - lastProgressNanos < context.settings().updateTimeoutNanos()) {

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /**
  * The prefix of every item key: a four-byte table id, then a four-byte hash of the partition key's value, both
- * big-endian. Shards are equal ranges of that hash, so a table's keys sort by shard.
+ * big-endian. A shard owns one range of that hash ({@link ShardRanges}), so its keys of a table are consecutive.
  */
 public final class KeyLayout {
     public static final int PREFIX_BYTES = 8;
@@ -47,9 +47,32 @@ public final class KeyLayout {
      * For {@code partIndex == partCount} it is the bound above the table's last key.
      */
     public static byte[] createBound(int tableId, int partIndex, int partCount) {
-        long firstHash = Math.ceilDiv((long) partIndex << Integer.SIZE, partCount);
+        return createHashBound(tableId, getPartStart(partIndex, partCount));
+    }
+
+    /** Returns the bound below every key of the table whose hash is at least {@code firstHash}. */
+    public static byte[] createHashBound(int tableId, long firstHash) {
         return ByteBuffer.allocate(PREFIX_BYTES)
                 .putLong(((long) tableId << Integer.SIZE) + firstHash)
                 .array();
+    }
+
+    public static boolean isMetadataPrefix(long prefix) {
+        return prefix >>> Integer.SIZE == METADATA_TABLE_ID;
+    }
+
+    /** Tokens share the hash space of partition keys. */
+    public static int getTokenHash(Digest token) {
+        return (int) (token.high() >>> Integer.SIZE);
+    }
+
+    /** Returns which of {@code partCount} equal hash ranges contains {@code hash}. */
+    public static int getPartIndex(int hash, int partCount) {
+        return (int) ((Integer.toUnsignedLong(hash) * partCount) >>> Integer.SIZE);
+    }
+
+    /** Returns the lowest unsigned hash for which {@link #getPartIndex} returns {@code partIndex}. */
+    public static long getPartStart(int partIndex, int partCount) {
+        return Math.ceilDiv((long) partIndex << Integer.SIZE, partCount);
     }
 }

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static wold.load.AdmissionPolicy.MAX_RANK;
 
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import wold.item.ShardRanges;
 import wold.runtime.LoopContext;
 
 /** The {@link AdmissionLevel}s that one loop knows: that of its own node, and those that other nodes have reported. */
@@ -15,7 +17,7 @@ public final class NodeLevels {
     private record Report(double level, long expiryNanos) {}
 
     private final LoopContext context;
-    private final int shardCount;
+    private final Supplier<ShardRanges> getRanges;
     private final IntUnaryOperator getLeaderId;
     private final Int2ObjectHashMap<Report> reportsByNodeId = new Int2ObjectHashMap<>();
     private double ownLevel = MAX_RANK;
@@ -25,9 +27,9 @@ public final class NodeLevels {
 
     private double lowestLevel = MAX_RANK;
 
-    public NodeLevels(LoopContext context, int shardCount, IntUnaryOperator getLeaderId) {
+    public NodeLevels(LoopContext context, Supplier<ShardRanges> getRanges, IntUnaryOperator getLeaderId) {
         this.context = context;
-        this.shardCount = shardCount;
+        this.getRanges = getRanges;
         this.getLeaderId = getLeaderId;
     }
 
@@ -61,15 +63,17 @@ public final class NodeLevels {
             lowestLevel = Math.min(lowestLevel, report.level);
         }
         double highestLevel = 0;
-        for (int shard = 0; shard < shardCount && highestLevel < ownLevel; shard++) {
-            highestLevel = Math.max(highestLevel, getShardLevel(shard));
+        ShardRanges ranges = getRanges.get();
+        for (int ordinal = 0; ordinal < ranges.getDataShardCount() && highestLevel < ownLevel; ordinal++) {
+            highestLevel = Math.max(highestLevel, getShardLevel(ranges.getShardOfOrdinal(ordinal)));
         }
         commonLevel = Math.min(ownLevel, highestLevel);
     }
 
     /** The metadata group is exempt. */
     double getShardLevel(int shard) {
-        Report report = shard == shardCount ? null : reportsByNodeId.get(getLeaderId.applyAsInt(shard));
+        Report report =
+                shard == getRanges.get().getMetadataShard() ? null : reportsByNodeId.get(getLeaderId.applyAsInt(shard));
         return report == null ? MAX_RANK : report.level;
     }
 }

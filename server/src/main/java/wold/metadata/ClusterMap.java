@@ -33,7 +33,8 @@ public record ClusterMap(
         byte[] description = topology.getNodes().stream()
                 .map(node -> node.getId() + " " + node.member().name() + " " + node.getSite()
                         + (node.member().gatewayOnly() ? " gateway" : ""))
-                .collect(Collectors.joining(",", topology.getShardCount() + "x" + topology.getSlotCount() + ":", ""))
+                .collect(Collectors.joining(
+                        ",", topology.getRanges().getDataShardCount() + "x" + topology.getSlotCount() + ":", ""))
                 .getBytes(StandardCharsets.UTF_8);
         long clusterId = Digest.compute(description, 0, description.length).high();
         SortedMap<String, TableDefinition> noTables = Collections.emptySortedMap();

@@ -16,6 +16,7 @@ import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
 import wold.item.ConflictMode;
 import wold.item.RestorePoint;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableHistory;
@@ -23,11 +24,12 @@ import wold.routing.LeaderPlacement;
 import wold.routing.Member;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
+import wold.routing.Site;
 import wold.routing.Topology;
 
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
-    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls} or {@link TableDeletions}. Format 3 ends with two varints, which are ignored. */
+    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls} or {@link TableDeletions}. Format 3 ends with two varints, which are ignored. Format 4 adds the range table and the sites. */
     private static final int FORMAT_VERSION = 4;
 
     private static final int REPLICAS_SECTION_INDEX = 3;
@@ -74,6 +76,7 @@ public final class ClusterMapCodec {
                 encodeNodeStates(topology),
                 encodeReplicas(topology),
                 encodeMovesAndLeaders(topology),
+                encodeRangesAndSites(topology),
                 encodeCatalog(map)));
     }
 
@@ -150,12 +153,20 @@ public final class ClusterMapCodec {
 
     private static ByteWriter encodeReplicas(Topology topology) {
         ByteWriter writer =
-                new ByteWriter(0).writeVarint(topology.getShardCount()).writeByte(topology.getSlotCount());
+                new ByteWriter(0).writeVarint(topology.getGroupCount() - 1).writeByte(topology.getSlotCount());
         for (int slot = 0; slot < topology.getSlotCount(); slot++) {
-            for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+            for (int shard = 0; shard < topology.getGroupCount(); shard++) {
                 writer.writeVarint(topology.getReplicas(shard)[slot]);
             }
         }
+        return writer;
+    }
+
+    private static ByteWriter encodeRangesAndSites(Topology topology) {
+        ByteWriter writer =
+                new ByteWriter(0).writeByte(topology.getLeaderPlacement().firstSitePercent());
+        topology.getRanges().writeTo(writer);
+        writeList(writer, topology.getSiteEntries(), ClusterMapCodec::writeSite);
         return writer;
     }
 
@@ -165,6 +176,7 @@ public final class ClusterMapCodec {
         LeaderPlacement leaders = topology.getLeaderPlacement();
         writeList(writer, leaders.sites(), ClusterMapCodec::writeString);
         writer.writeByte(leaders.siteCount()).writeBytes(leaders.shedShards().toByteArray());
+
         return writer;
     }
 
@@ -192,7 +204,32 @@ public final class ClusterMapCodec {
         LeaderPlacement leaders = formatVersion == 1
                 ? new LeaderPlacement(leaderSites, 1)
                 : new LeaderPlacement(leaderSites, reader.readByte(), BitSet.valueOf(reader.readBytes()));
-        return new Topology(nodes, replicasByShard, moves, leaders);
+        if (formatVersion < 4) {
+            return new Topology(
+                    ShardRanges.createEqual(replicasByShard.length - 1),
+                    Topology.createDefaultSites(leaderSites),
+                    nodes,
+                    replicasByShard,
+                    moves,
+                    leaders);
+        }
+        leaders = new LeaderPlacement(leaderSites, leaders.siteCount(), reader.readByte(), leaders.shedShards());
+        return new Topology(
+                ShardRanges.readFrom(reader),
+                readList(reader, ClusterMapCodec::readSite),
+                nodes,
+                replicasByShard,
+                moves,
+                leaders);
+    }
+
+    private static void writeSite(ByteWriter writer, Site site) {
+        writeString(writer, site.name());
+        writer.writeVarint(site.leaderPriority()).writeVarint(site.capacity());
+    }
+
+    private static Site readSite(ByteReader reader) {
+        return new Site(readString(reader), reader.readVarint(), reader.readVarint());
     }
 
     static void writeMember(ByteWriter writer, Member member) {

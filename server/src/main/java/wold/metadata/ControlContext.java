@@ -24,14 +24,14 @@ public record ControlContext(
 
     public void sendToMetadataGroup(ControlMessage message) {
         Topology topology = getTopology();
-        for (int nodeId : topology.getCandidates(topology.getShardCount())) {
+        for (int nodeId : topology.getCandidates(topology.getMetadataShard())) {
             sendMessage(nodeId, message);
         }
     }
 
     /** Sends to the node's control loop, the one that would own the metadata group. */
     public void sendMessage(int nodeId, ControlMessage message) {
-        sendToAddress(nodeId, getTopology().getShardCount(), message);
+        sendToAddress(nodeId, getTopology().getMetadataShard(), message);
     }
 
     /** Sends to the node's loop that would own shard {@code address}. */

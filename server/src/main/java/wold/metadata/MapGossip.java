@@ -65,7 +65,7 @@ public final class MapGossip {
     public void handleMapChange(ClusterMap map) {
         Topology topology = map.topology();
         boolean holdsMetadata =
-                topology.isCandidate(topology.getShardCount(), context.self().id());
+                topology.isCandidate(topology.getMetadataShard(), context.self().id());
         inactiveIds = topology.getNodes().stream()
                 .filter(node -> node.state() == NodeEntry.State.DEAD || node.state() == NodeEntry.State.DRAINING)
                 .mapToInt(NodeEntry::getId)

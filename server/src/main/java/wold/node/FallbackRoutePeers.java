@@ -28,9 +28,9 @@ final class FallbackRoutePeers {
                 nodeIds.add(topology.getTargetId(move));
             }
         }
-        boolean holdsMetadata = topology.isCandidate(topology.getShardCount(), self.id());
+        boolean holdsMetadata = topology.isCandidate(topology.getMetadataShard(), self.id());
         Arrays.stream(topology.listNodeIds(self.site()))
-                .filter(nodeId -> holdsMetadata || topology.isCandidate(topology.getShardCount(), nodeId))
+                .filter(nodeId -> holdsMetadata || topology.isCandidate(topology.getMetadataShard(), nodeId))
                 .forEach(nodeIds::add);
     }
 

@@ -91,7 +91,7 @@ public record NodeStatus(
     /** Returns the shards whose move to this node is complete, but which have no replica here, as on an empty disk. */
     public List<Integer> listMissingShards() {
         Set<Integer> presentShards = replicas.stream().map(ReplicaStatus::shard).collect(Collectors.toSet());
-        return IntStream.rangeClosed(0, map.topology().getShardCount())
+        return IntStream.range(0, map.topology().getGroupCount())
                 .filter(shard -> !presentShards.contains(shard) && isSettled(shard))
                 // A move's source deletes its replica before the map drops the move.
                 .filter(shard -> map.topology().getMoves().stream()

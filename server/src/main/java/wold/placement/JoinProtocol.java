@@ -81,7 +81,7 @@ final class JoinProtocol {
         // The seeds may all have been removed.
         Topology topology = context.getTopology();
         int[] contactIds = IntStream.concat(
-                        Arrays.stream(seedIds), Arrays.stream(topology.getCandidates(topology.getShardCount())))
+                        Arrays.stream(seedIds), Arrays.stream(topology.getCandidates(topology.getMetadataShard())))
                 .filter(nodeId -> nodeId != context.self().id() && !topology.hasState(nodeId, NodeEntry.State.REMOVED))
                 .distinct()
                 .toArray();

@@ -153,7 +153,7 @@ public final class ForwardingTable implements Routes {
     /** Returns, for each replica peer, the number of shards that it and this node both hold. */
     private Int2IntCounterMap countCommonShards(Topology topology) {
         Int2IntCounterMap shardCountByPeerId = new Int2IntCounterMap(0);
-        for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+        for (int shard = 0; shard < topology.getGroupCount(); shard++) {
             if (topology.isCandidate(shard, self.id())) {
                 Arrays.stream(topology.getCandidates(shard)).forEach(shardCountByPeerId::incrementAndGet);
             }
@@ -163,7 +163,7 @@ public final class ForwardingTable implements Routes {
 
     /** The senders of a site use each replica peer of a destination in proportion to their common shards. */
     private void assignExits(Topology topology, String site) {
-        Map<Integer, List<Integer>> peerIdsByNodeId = IntStream.rangeClosed(0, topology.getShardCount())
+        Map<Integer, List<Integer>> peerIdsByNodeId = IntStream.range(0, topology.getGroupCount())
                 .boxed()
                 .collect(Collectors.groupingBy(
                         shard -> topology.getFirstReplica(shard, site),

@@ -1,12 +1,17 @@
 package wold.routing;
 
+import wold.item.ShardRanges;
+
 /**
- * One loop's best knowledge of where shards are. A stale answer costs a redirect. Data shards are numbered from 0; the
- * metadata group is shard {@code getShardCount()}.
+ * One loop's best knowledge of where shards are. A stale answer costs a redirect.
  */
 public interface Router {
+    ShardRanges getRanges();
+
     /** Returns the number of data shards. */
-    int getShardCount();
+    default int getShardCount() {
+        return getRanges().getDataShardCount();
+    }
 
     /**
      * Returns the node to send a request for {@code shard} to: the presumed leader unless it is suspected, else a

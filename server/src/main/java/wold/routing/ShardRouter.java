@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
+import wold.item.ShardRanges;
 import wold.time.Clock;
 
 /** Routes by the local replica's knowledge, then by hints from replies, then by the topology. One per loop. */
@@ -66,7 +67,7 @@ public final class ShardRouter implements Router {
         this.getRoundTripNanos = getRoundTripNanos;
         this.localReplicas = localReplicas;
         this.topology = topology;
-        int groupCount = topology.getShardCount() + 1;
+        int groupCount = topology.getGroupCount();
         hintByShard = new int[groupCount];
         siteReplicaByShard = new int[groupCount];
         refutedIdByShard = new int[groupCount];
@@ -151,8 +152,8 @@ public final class ShardRouter implements Router {
     }
 
     @Override
-    public int getShardCount() {
-        return hintByShard.length - 1;
+    public ShardRanges getRanges() {
+        return topology.getRanges();
     }
 
     @Override

@@ -17,23 +17,23 @@ import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
+import wold.item.ShardRanges;
 
 /**
  * The nodes of the cluster and the desired location of every replica and leader. Immutable; callers must not modify the
  * arrays that it returns.
  *
  * <p>Each shard has one replica per <em>slot</em>, and a slot belongs to one site permanently, so no assignment can give a
- * site the majority. Slots 0 to 2 are the three sites in name order; slots 3 and 4, with five replicas, are the first
+ * site the majority. Slots 0 to 2 are the entries of {@link #getSiteEntries}; slots 3 and 4, with five replicas, are the first
  * two sites again.
  */
 public final class Topology {
     public static final int SITE_COUNT = 3;
 
-    /** The metadata group's number, {@code shardCount}, must fit a message address, and its successor a storage key's prefix. */
-    public static final int MAX_SHARD_COUNT = 65_534;
-
     private static final int[] NO_IDS = {};
 
+    private final ShardRanges ranges;
+    private final List<Site> siteEntries;
     private final List<NodeEntry> nodes;
     private final int[][] replicasByShard;
     private final List<Move> moves;
@@ -47,15 +47,23 @@ public final class Topology {
     /**
      * Creates a topology that takes ownership of {@code replicasByShard}.
      *
-     * @param replicasByShard for each data shard and then the metadata group, the node id in each slot
+     * @param replicasByShard for each group of {@code ranges}, the node id in each slot
      */
-    public Topology(Collection<NodeEntry> nodes, int[][] replicasByShard, List<Move> moves, LeaderPlacement leaders) {
+    public Topology(
+            ShardRanges ranges,
+            List<Site> siteEntries,
+            Collection<NodeEntry> nodes,
+            int[][] replicasByShard,
+            List<Move> moves,
+            LeaderPlacement leaders) {
         this.nodes =
                 nodes.stream().sorted(Comparator.comparingInt(NodeEntry::getId)).toList();
         this.replicasByShard = replicasByShard;
         this.moves = List.copyOf(moves);
         this.leaders = leaders;
-        this.sites = leaders.sites().stream().sorted().toList();
+        this.ranges = ranges;
+        this.siteEntries = List.copyOf(siteEntries);
+        this.sites = siteEntries.stream().map(Site::name).toList();
         nodes.forEach(node -> nodeById.put(node.getId(), node));
         this.candidatesByShard = computeCandidates();
         Predicate<NodeEntry> isActive = node -> node.state() == NodeEntry.State.ACTIVE;
@@ -67,10 +75,7 @@ public final class Topology {
      * Assigns each founder that holds shards one contiguous range, in id order. Machines with equally many consecutive
      * ids therefore differ by at most one shard. The result ignores the order of {@code founders}.
      */
-    public static Topology createBootstrap(List<Member> founders, int shardCount, int replicaCount) {
-        if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
-            throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
-        }
+    public static Topology createBootstrap(List<Member> founders, ShardRanges ranges, int replicaCount) {
         if (replicaCount != 3 && replicaCount != 5) {
             throw new IllegalArgumentException("replicaCount=" + replicaCount + " must be 3 or 5");
         }
@@ -87,7 +92,7 @@ public final class Topology {
         if (sites.size() != SITE_COUNT) {
             throw new IllegalArgumentException("founders must span exactly 3 sites, got sites=" + sites);
         }
-        int[][] replicasByShard = new int[shardCount + 1][replicaCount];
+        int[][] replicasByShard = new int[ranges.getGroupCount()][replicaCount];
         for (int slot = 0; slot < replicaCount; slot++) {
             String site = sites.get(slot % SITE_COUNT);
             int[] siteIds = founders.stream()
@@ -101,15 +106,38 @@ public final class Topology {
                         "replicaCount=%d needs at least %d founders that hold shards in site=%s"
                                 .formatted(replicaCount, rotation + 1, site));
             }
-            for (int shard = 0; shard <= shardCount; shard++) {
-                int rangeIndex = (int) ((long) shard * siteIds.length / (shardCount + 1));
+            for (int shard = 0; shard < replicasByShard.length; shard++) {
+                int rangeIndex = (int) ((long) shard * siteIds.length / replicasByShard.length);
                 replicasByShard[shard][slot] = siteIds[(rangeIndex + rotation) % siteIds.length];
             }
         }
         List<NodeEntry> nodes = founders.stream()
                 .map(founder -> new NodeEntry(founder, NodeEntry.State.ACTIVE))
                 .toList();
-        return new Topology(nodes, replicasByShard, List.of(), new LeaderPlacement(sites, 1));
+        return new Topology(
+                ranges, createDefaultSites(sites), nodes, replicasByShard, List.of(), new LeaderPlacement(sites, 1));
+    }
+
+    /** Creates the topology of a new cluster with {@code shardCount} equal ranges. */
+    public static Topology createBootstrap(List<Member> founders, int shardCount, int replicaCount) {
+        return createBootstrap(founders, ShardRanges.createEqual(shardCount), replicaCount);
+    }
+
+    /** Returns the sites of a new cluster, and of a map before format 4, whose slots are in name order. */
+    public static List<Site> createDefaultSites(List<String> names) {
+        return names.stream().sorted().map(Site::createDefault).toList();
+    }
+
+    public ShardRanges getRanges() {
+        return ranges;
+    }
+
+    public int getGroupCount() {
+        return ranges.getGroupCount();
+    }
+
+    public int getMetadataShard() {
+        return ranges.getMetadataShard();
     }
 
     /** Returns the number of data shards, which is also the number of the metadata group. */
@@ -121,7 +149,16 @@ public final class Topology {
         return replicasByShard[0].length;
     }
 
-    /** Returns the sites in name order. */
+    /** Returns the sites in slot order. */
+    public List<Site> getSiteEntries() {
+        return siteEntries;
+    }
+
+    public Site getSiteEntry(String name) {
+        return siteEntries.get(sites.indexOf(name));
+    }
+
+    /** Returns the names of the sites in slot order. */
     public List<String> getSites() {
         return sites;
     }
@@ -266,7 +303,7 @@ public final class Topology {
     }
 
     public Topology withAssignment(int[][] newReplicasByShard, List<Move> newMoves) {
-        return new Topology(nodes, newReplicasByShard, newMoves, leaders);
+        return new Topology(ranges, siteEntries, nodes, newReplicasByShard, newMoves, leaders);
     }
 
     public Topology withMoves(List<Move> newMoves) {
@@ -274,7 +311,7 @@ public final class Topology {
     }
 
     public Topology withNodes(Collection<NodeEntry> newNodes) {
-        return new Topology(newNodes, replicasByShard, moves, leaders);
+        return new Topology(ranges, siteEntries, newNodes, replicasByShard, moves, leaders);
     }
 
     /** Adds {@code node}, or replaces the entry that has its id. */
@@ -285,8 +322,20 @@ public final class Topology {
         return withNodes(newNodes);
     }
 
+    /** {@code newRanges} must have the same groups. */
+    public Topology withRanges(ShardRanges newRanges) {
+        return new Topology(newRanges, siteEntries, nodes, replicasByShard, moves, leaders);
+    }
+
+    /** Replaces the entry that has the name of {@code site}. */
+    public Topology withSite(Site site) {
+        List<Site> newEntries = new ArrayList<>(siteEntries);
+        newEntries.set(sites.indexOf(site.name()), site);
+        return new Topology(ranges, newEntries, nodes, replicasByShard, moves, leaders);
+    }
+
     public Topology withLeaderPlacement(LeaderPlacement newLeaders) {
-        return new Topology(nodes, replicasByShard, moves, newLeaders);
+        return new Topology(ranges, siteEntries, nodes, replicasByShard, moves, newLeaders);
     }
 
     private Map<String, int[]> groupIds(Predicate<NodeEntry> isIncluded) {

@@ -25,7 +25,7 @@ final class ShardClockWriter {
     ShardClockWriter(LoopServices services, ShardLeader leader) {
         this.services = services;
         this.leader = leader;
-        isMetadataGroup = leader.shard == services.router.getShardCount();
+        isMetadataGroup = leader.shard == services.router.getRanges().getMetadataShard();
         entryIntervalMillis = services.settings.tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION;
         loggedOffsetMillis = leader.ledger.getClockOffsetMillis();
     }

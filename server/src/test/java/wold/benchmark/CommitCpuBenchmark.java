@@ -10,6 +10,7 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.item.Value;
 import wold.load.AdmissionLevel;
 import wold.load.LoadControl;
@@ -46,6 +47,7 @@ import wold.transaction.support.TransactionSettings;
  */
 final class CommitCpuBenchmark {
     private static final int SHARD_COUNT = Integer.getInteger("shardCount", 192);
+    private static final ShardRanges RANGES = ShardRanges.createEqual(SHARD_COUNT);
     private static final int TRANSACTIONS_PER_STEP = Integer.getInteger("transactionsPerStep", 13);
     private static final int STEP_MILLIS = Integer.getInteger("stepMillis", 1);
     private static final int STEPS_PER_REPORT = 900;
@@ -164,7 +166,7 @@ final class CommitCpuBenchmark {
             loadControl = new LoadControl(
                     context,
                     new AdmissionLevel(1),
-                    new NodeLevels(context, SHARD_COUNT, this::getTarget),
+                    new NodeLevels(context, this::getRanges, this::getTarget),
                     TransactionSettings.DEFAULT.getMaxQueueNanos());
             host = new TransactionHost(
                     context,
@@ -248,8 +250,8 @@ final class CommitCpuBenchmark {
         }
 
         @Override
-        public int getShardCount() {
-            return SHARD_COUNT;
+        public ShardRanges getRanges() {
+            return RANGES;
         }
 
         @Override

@@ -17,6 +17,7 @@ import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.Response;
 import wold.item.ConflictMode;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
@@ -45,7 +46,7 @@ public final class GatewayFixture implements Clock {
     /** By default cluster time is constant, so that no connection becomes stale when a test advances {@link #nanos}. */
     ArrivalContext arrivals = new ArrivalContext(new ClusterClock(new ManualClock()), 4_000, _ -> 0);
 
-    final NodeLevels levels = new NodeLevels(createContext(Runnable::run), 1, _ -> 1);
+    final NodeLevels levels = new NodeLevels(createContext(Runnable::run), () -> ShardRanges.createEqual(1), _ -> 1);
     private final Api api;
 
     record Reply(Response response) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import wold.item.ShardRanges;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.ManualClock;
@@ -21,7 +22,8 @@ class LoadControlTest {
     private final ManualClock clock = new ManualClock();
     private final LoopContext context =
             new LoopContext(1, 0, 1, clock, new SplittableRandom(1), Runnable::run, FaultInjector.NONE);
-    private final NodeLevels levels = new NodeLevels(context, SHARD_COUNT, shard -> FIRST_LEADER_ID + shard);
+    private final NodeLevels levels =
+            new NodeLevels(context, () -> ShardRanges.createEqual(SHARD_COUNT), shard -> FIRST_LEADER_ID + shard);
     private final LoadControl control =
             new LoadControl(context, new AdmissionLevel(1), levels, MILLISECONDS.toNanos(MAX_WAIT_MILLIS));
     private final AdmissionPolicy policy = control.getPolicy();

@@ -1,6 +1,7 @@
 package wold.load;
 
 import java.util.SplittableRandom;
+import wold.item.ShardRanges;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.ManualClock;
@@ -12,6 +13,6 @@ public final class PolicyFixture {
     public static AdmissionPolicy createPolicy() {
         var context =
                 new LoopContext(1, 0, 1, new ManualClock(), new SplittableRandom(1), Runnable::run, FaultInjector.NONE);
-        return new AdmissionPolicy(context, new NodeLevels(context, 1, _ -> 1));
+        return new AdmissionPolicy(context, new NodeLevels(context, () -> ShardRanges.createEqual(1), _ -> 1));
     }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import wold.codec.DecodingException;
 import wold.item.ConflictMode;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
@@ -28,6 +29,7 @@ import wold.routing.Member;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
+import wold.routing.Site;
 import wold.routing.Topologies;
 import wold.routing.Topology;
 
@@ -56,9 +58,14 @@ class ClusterMapTest {
                         7, "full", id, new KeyAttribute("é", KeyType.B), 6, true, "ttl", false, ConflictMode.PIPELINED))
                 .withTopology(Topologies.setState(map.topology(), 5, State.DRAINING)
                         .withMoves(List.of(new Move(0, 1, 5, 8)))
+                        .withSite(new Site("c", 3, 250))
+                        .withRanges(new ShardRanges(
+                                new long[] {0, 1, 9, 500, 501, 1L << 20, 1L << 31, 3L << 30},
+                                new int[] {8, 2, 0, 7, 1, 6, 4, 5},
+                                3))
                         .withNode(map.topology().getNode(1).withWeight(700))
-                        .withLeaderPlacement(
-                                new LeaderPlacement(List.of("b", "c", "a"), 2, BitSet.valueOf(new long[] {0x105}))));
+                        .withLeaderPlacement(new LeaderPlacement(
+                                List.of("b", "c", "a"), 2, 29, BitSet.valueOf(new long[] {0x105}))));
         assertThat(ClusterMapCodec.decode(ClusterMapCodec.encode(changed)))
                 .usingRecursiveComparison()
                 .isEqualTo(changed);

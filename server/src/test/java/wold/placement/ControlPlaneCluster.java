@@ -97,7 +97,7 @@ final class ControlPlaneCluster implements Clock {
 
     int countReplicas(int nodeId) {
         Topology topology = getHost(runningNodes.firstKey()).getMap().topology();
-        return (int) IntStream.rangeClosed(0, topology.getShardCount())
+        return (int) IntStream.range(0, topology.getGroupCount())
                 .filter(shard -> topology.getCandidateRank(shard, nodeId) < Topology.SITE_COUNT)
                 .count();
     }
@@ -149,7 +149,7 @@ final class ControlPlaneCluster implements Clock {
     /** Counts the shards for which the node is among the first {@code rankCount} candidates. */
     private int countLeaders(int nodeId) {
         FakeNode observer = runningNodes.firstEntry().getValue();
-        return (int) IntStream.rangeClosed(0, observer.host.getMap().topology().getShardCount())
+        return (int) IntStream.range(0, observer.host.getMap().topology().getGroupCount())
                 .filter(shard -> observer.getLeaderId(shard) == nodeId)
                 .count();
     }

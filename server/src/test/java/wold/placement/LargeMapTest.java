@@ -13,6 +13,7 @@ import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
 import wold.item.Items;
 import wold.item.KeySchema;
+import wold.item.ShardRanges;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.ClusterMapCodec;
@@ -47,7 +48,7 @@ class LargeMapTest {
     }
 
     private static Topology createShuffledTopology() {
-        Topology topology = Topologies.createTopology(1000, Topology.MAX_SHARD_COUNT, 5);
+        Topology topology = Topologies.createTopology(1000, ShardRanges.MAX_SHARD_COUNT, 5);
         int[][] replicasByShard = topology.copyReplicas();
         var random = new Random(1);
         for (String site : topology.getSites()) {

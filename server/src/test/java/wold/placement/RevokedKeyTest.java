@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -49,9 +50,12 @@ class RevokedKeyTest {
     @Test
     void distrustsMapOfAnEarlierReleaseUntilItIsRefreshed() throws IOException {
         var content = new ByteArrayOutputStream();
-        for (byte[] section : MapSections.splitMap(
+        List<byte[]> sections = new ArrayList<>(MapSections.splitMap(
                         ClusterMapCodec.encode(cluster.getHost(6).getMap().withVersion(1)))
-                .sections()) {
+                .sections());
+        // Format 2 lacks the section with the ranges and sites.
+        sections.remove(5);
+        for (byte[] section : sections) {
             new GZIPInputStream(new ByteArrayInputStream(section)).transferTo(content);
         }
         var compressed = new ByteArrayOutputStream();

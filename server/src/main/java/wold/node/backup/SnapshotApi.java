@@ -156,9 +156,7 @@ public final class SnapshotApi {
             callback.accept(createResponse(Failure.TABLE_DELETED));
             return;
         }
-        var range = new KeyRange(
-                KeyLayout.createBound(table.id(), shard, client.getShardCount()),
-                KeyLayout.createBound(table.id(), shard + 1, client.getShardCount()));
+        KeyRange range = client.createKeyRange(table.id(), shard);
         if (nextKey != null && (nextKey.length < KeyLayout.PREFIX_BYTES || !range.contains(nextKey))) {
             callback.accept(ApiError.VALIDATION.toResponse(
                     "NextToken does not belong to TableName=" + table.name() + " and Shard=" + shard));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import wold.item.ShardRanges;
 import wold.metadata.AccessKey;
 import wold.metadata.PlacementSettings;
 import wold.node.NodeIdentity;
@@ -70,7 +71,7 @@ public record ClusterConfig(
         List<Member> founders = table.hasKey("founders_file")
                 ? FoundersFile.readFile(table.getPath("founders_file"))
                 : MemberConfig.readMembers(table, "founders");
-        int shardCount = table.getInt("shards", 1, Topology.MAX_SHARD_COUNT, NodeIdentity.DEFAULT_SHARD_COUNT);
+        int shardCount = table.getInt("shards", 1, ShardRanges.MAX_SHARD_COUNT, NodeIdentity.DEFAULT_SHARD_COUNT);
         int replicaCount = table.getInt("replicas", 3, 5, NodeIdentity.DEFAULT_REPLICA_COUNT);
         List<String> sites = table.runConstructor(() -> Topology.createBootstrap(founders, shardCount, replicaCount))
                 .getSites();

@@ -3,18 +3,24 @@ package wold.node.monitoring;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import wold.item.ShardRanges;
 import wold.routing.NodeEntry;
+import wold.routing.Site;
 import wold.routing.Topology;
 
 /**
  * The response of {@code DescribeCluster}: the placement in one node's cached map.
  *
  * @param leaderSites in order of preference
- * @param preferredLeaderIds by shard; the last shard is the metadata group
+ * @param preferredLeaderIds by shard, the metadata group included
  * @param followerIds by shard, the other replicas
  * @param moveCount the replicas that are moving to another node
  * @param shedLeaderCountByNode by name, the nodes whose leaders are in another site because they were saturated
+ * @param ranges of the data shards, in hash order. The shard without one is the metadata group
+ * @param sites in slot order
  */
 public record ClusterReport(
         List<Node> nodes,
@@ -22,12 +28,21 @@ public record ClusterReport(
         List<Integer> preferredLeaderIds,
         List<List<Integer>> followerIds,
         int moveCount,
-        Map<String, Long> shedLeaderCountByNode) {
+        Map<String, Long> shedLeaderCountByNode,
+        List<Range> ranges,
+        List<Site> sites) {
 
     public ClusterReport {
         // A node of release 0.1.0 omits it.
         shedLeaderCountByNode = Objects.requireNonNullElse(shedLeaderCountByNode, Map.of());
+        // Releases before 0.4.0 omit these.
+        ranges = Objects.requireNonNullElseGet(
+                ranges, () -> listRanges(ShardRanges.createEqual(preferredLeaderIds.size() - 1)));
+        sites = Objects.requireNonNullElseGet(sites, () -> Topology.createDefaultSites(leaderSites));
     }
+
+    /** The hashes from {@code startHash} to the start of the next range. */
+    public record Range(int shard, long startHash) {}
 
     /** A current or removed member. */
     public record Node(int id, String name, String site, String endpoint, NodeEntry.State state) {}
@@ -43,16 +58,36 @@ public record ClusterReport(
                                 node.state()))
                         .toList(),
                 topology.getLeaderSites(),
-                IntStream.rangeClosed(0, topology.getShardCount())
+                IntStream.range(0, topology.getGroupCount())
                         .mapToObj(shard -> topology.getCandidates(shard)[0])
                         .toList(),
-                IntStream.rangeClosed(0, topology.getShardCount())
+                IntStream.range(0, topology.getGroupCount())
                         .mapToObj(shard -> IntStream.of(topology.getCandidates(shard))
                                 .skip(1)
                                 .boxed()
                                 .toList())
                         .toList(),
                 topology.getMoves().size(),
-                topology.countShedLeaders());
+                topology.countShedLeaders(),
+                listRanges(topology.getRanges()),
+                topology.getSiteEntries());
+    }
+
+    public ShardRanges createRangeTable() {
+        Set<Integer> dataShards = ranges.stream().map(Range::shard).collect(Collectors.toSet());
+        return new ShardRanges(
+                ranges.stream().mapToLong(Range::startHash).toArray(),
+                ranges.stream().mapToInt(Range::shard).toArray(),
+                IntStream.range(0, preferredLeaderIds.size())
+                        .filter(shard -> !dataShards.contains(shard))
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    private static List<Range> listRanges(ShardRanges table) {
+        return IntStream.range(0, table.getDataShardCount())
+                .map(table::getShardOfRangeIndex)
+                .mapToObj(shard -> new Range(shard, table.getRange(shard).start()))
+                .toList();
     }
 }

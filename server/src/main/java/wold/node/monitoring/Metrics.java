@@ -153,7 +153,7 @@ public final class Metrics {
         addGauge(
                 "shards",
                 "Shards of the cluster, the metadata group included",
-                status.map().topology().getShardCount() + 1);
+                status.map().topology().getGroupCount());
         addGauge("replicas", "Shard replicas on this node", status.replicas().size());
         addGauge(
                 "leaders",
@@ -175,7 +175,7 @@ public final class Metrics {
                 "suspected_peers",
                 "Replica peers that do not answer",
                 status.peers().stream().filter(NodeStatus.Peer::isSuspected).count());
-        int metadataShard = status.map().topology().getShardCount();
+        int metadataShard = status.map().topology().getMetadataShard();
         addGauge(
                 "metadata_replica",
                 "1 if this node has a replica of the metadata group",

@@ -57,7 +57,8 @@ final class QuarantineCleaner {
         node.collectStatus(future::complete);
         NodeStatus status = future.join();
         Topology topology = status.map().topology();
-        IntStream assignedShards = IntStream.range(0, topology.getShardCount())
+        IntStream assignedShards = topology.getRanges()
+                .streamDataShards()
                 .filter(shard -> topology.isCandidate(shard, status.self().id()));
         if (status.getState() != null
                 && status.loops().stream().anyMatch(loop -> loop.pressure() == Pressure.DISK_FULL)

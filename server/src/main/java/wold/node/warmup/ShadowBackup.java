@@ -2,7 +2,6 @@ package wold.node.warmup;
 
 import java.util.ArrayDeque;
 import wold.item.Digest;
-import wold.item.KeyLayout;
 import wold.node.NodeLoop;
 import wold.runtime.KeyRange;
 import wold.transaction.backup.SnapshotClient;
@@ -50,9 +49,7 @@ final class ShadowBackup {
     private void queueReads(int epoch, int tableId) {
         int shardCount = snapshots.getShardCount();
         for (int shard = 0; shard < shardCount; shard++) {
-            var range = new KeyRange(
-                    KeyLayout.createBound(tableId, shard, shardCount),
-                    KeyLayout.createBound(tableId, shard + 1, shardCount));
+            KeyRange range = snapshots.createKeyRange(tableId, shard);
             unreadRangeCount++;
             dueReads.add(() -> readFirstPage(epoch, range));
         }

@@ -156,7 +156,7 @@ public final class Controller {
 
     private static Topology removeDrainedNodes(Topology topology) {
         IntHashSet holderIds = new IntHashSet();
-        for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+        for (int shard = 0; shard < topology.getGroupCount(); shard++) {
             Arrays.stream(topology.getCandidates(shard)).forEach(holderIds::add);
         }
         List<NodeEntry> nodes = new ArrayList<>();

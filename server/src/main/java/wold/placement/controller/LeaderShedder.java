@@ -92,9 +92,9 @@ public final class LeaderShedder {
         }
         observedTopology = topology;
         LeaderPlacement leaders = topology.getLeaderPlacement();
-        int metadataShard = topology.getShardCount();
+        int metadataShard = topology.getMetadataShard();
         homeByNodeId.values().forEach(home -> home.shards.clear());
-        for (int shard = 0; shard <= metadataShard; shard++) {
+        for (int shard = 0; shard < topology.getGroupCount(); shard++) {
             int nodeId = topology.getFirstReplica(shard, leaders.getHomeSite(shard));
             homeByNodeId.computeIfAbsent(nodeId, _ -> new HomeNode()).shards.add(shard);
         }

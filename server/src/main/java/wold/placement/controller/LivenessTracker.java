@@ -67,7 +67,7 @@ public final class LivenessTracker {
         int unavailableCount = isFirstSite
                 ? excludeLaggingNodes(topology, site, unreadyCount)
                 : Math.max(unreadyCount, countShardsWithout(topology, site, this::isResponsive));
-        return (double) unavailableCount / (topology.getShardCount() + 1);
+        return (double) unavailableCount / topology.getGroupCount();
     }
 
     /**
@@ -146,7 +146,7 @@ public final class LivenessTracker {
 
         String firstSite = topology.getLeaderSites().getFirst();
         double silentFraction =
-                (double) countShardsWithout(topology, firstSite, this::isLive) / (topology.getShardCount() + 1);
+                (double) countShardsWithout(topology, firstSite, this::isLive) / topology.getGroupCount();
         swapBackoff.advanceTime(firstSite, silentFraction > LeaderSiteSelector.MIN_UNAVAILABLE_FRACTION, nowNanos);
         replaceableNanosByNodeId.keySet().removeIf(nodeId -> !topology.hasState(nodeId, State.ACTIVE));
         for (String site : topology.getSites()) {

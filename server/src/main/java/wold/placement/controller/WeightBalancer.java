@@ -239,6 +239,6 @@ final class WeightBalancer {
     }
 
     private static int getShardsPerNode(Topology topology, String site) {
-        return Math.ceilDiv(topology.getShardCount(), topology.getHolderIds(site).length);
+        return Math.ceilDiv(topology.getRanges().getDataShardCount(), topology.getHolderIds(site).length);
     }
 }

@@ -107,7 +107,7 @@ public final class HealthMonitor {
         Topology topology = context.getTopology();
         List<Integer> countBySite = new ArrayList<>(Health.IDLE.unreadyCountBySite());
         int leaderCount = 0;
-        for (int shard = 0; shard <= topology.getShardCount(); shard++) {
+        for (int shard = 0; shard < topology.getGroupCount(); shard++) {
             ReplicaStatus status = getLeaderStatus.apply(shard);
             leaderCount += status == null ? 0 : 1;
             for (int siteIndex = 0; status != null && siteIndex < Topology.SITE_COUNT; siteIndex++) {

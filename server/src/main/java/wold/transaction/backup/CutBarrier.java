@@ -15,6 +15,7 @@ import wold.transaction.replica.ShardLeader;
  * starts after it is outside. Reads wait too, so that none follows the instant and misses a write of the snapshot.
  */
 public final class CutBarrier {
+    /** The ordinal of a data shard. */
     static final int LAST_OPENED_SHARD = 0;
 
     private record HeldWrite(ShardLeader leader, int epoch, int byteCount, Runnable resumeWrite) {

@@ -24,8 +24,8 @@ final class ShardRound {
     private final Predicate<SnapshotState> isFinal;
     private final Consumer<Optional<List<SnapshotState>>> callback;
     private final Map<Integer, SnapshotState> states = new TreeMap<>();
-    private int nextShard;
-    private int endShard;
+    private int nextOrdinal;
+    private int endOrdinal;
     private int runningCount;
     private boolean timedOut;
 
@@ -43,17 +43,20 @@ final class ShardRound {
         this.callback = callback;
     }
 
-    void startRound(int firstShard, int shardCount) {
-        nextShard = firstShard;
-        endShard = firstShard + shardCount;
+    /** Addresses {@code shardCount} data shards with consecutive ordinals. */
+    void startRound(int firstOrdinal, int shardCount) {
+        nextOrdinal = firstOrdinal;
+        endOrdinal = firstOrdinal + shardCount;
         startShards();
     }
 
     /** Continues after a timeout, so that one unavailable shard does not end the leases of the others. */
     private void startShards() {
-        while (nextShard < endShard && runningCount < MAX_CONCURRENT_SHARDS) {
+        while (nextOrdinal < endOrdinal && runningCount < MAX_CONCURRENT_SHARDS) {
             runningCount++;
-            sendRequest(nextShard++, services.timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
+            sendRequest(
+                    services.router.getRanges().getShardOfOrdinal(nextOrdinal++),
+                    services.timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
         }
         if (runningCount == 0) {
             callback.accept(timedOut ? Optional.empty() : Optional.of(List.copyOf(states.values())));

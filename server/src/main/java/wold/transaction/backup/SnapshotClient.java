@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import wold.item.Digest;
-import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
 import wold.transaction.backup.SnapshotResult.Failure;
 import wold.transaction.loop.LoopServices;
@@ -24,7 +24,7 @@ public final class SnapshotClient {
     /** Reads the snapshot of an epoch without identifying it. After a rollback of all disks, an epoch repeats. */
     public static final long ANY_NONCE = 0;
 
-    private record Step(SnapshotState target, int firstShard, int shardCount) {}
+    private record Step(SnapshotState target, int firstOrdinal, int shardCount) {}
 
     private final LoopServices services;
     private final SnapshotTransport transport;
@@ -35,7 +35,13 @@ public final class SnapshotClient {
     }
 
     public int getShardCount() {
-        return services.router.getShardCount();
+        return services.router.getRanges().getDataShardCount();
+    }
+
+    /** Returns the keys of a table in the data shard with {@code ordinal}. */
+    public KeyRange createKeyRange(int tableId, int ordinal) {
+        ShardRanges ranges = services.router.getRanges();
+        return ranges.getRange(ranges.getShardOfOrdinal(ordinal)).createKeyRange(tableId);
     }
 
     /** Creates the snapshot of {@code token}, or completes it, and renews its lease. Answers Created or a Failure. */
@@ -107,7 +113,7 @@ public final class SnapshotClient {
 
     /** Reads the first page of {@code range}, which lies in one table and shard. Answers Page or a Failure. */
     public void readPage(int epoch, long nonce, KeyRange range, int maxRows, Consumer<SnapshotResult> callback) {
-        int shard = KeyLayout.getShard(range.start(), getShardCount());
+        int shard = services.router.getRanges().getShardOfKey(range.start());
         transport.sendRequest(
                 services.router.getSiteReplica(shard),
                 shard,
@@ -117,7 +123,7 @@ public final class SnapshotClient {
     }
 
     /** Closes the snapshot on {@code shardCount} shards, which discard its before-images. Answers Released or a Failure. */
-    public void releaseShards(Digest token, int firstShard, int shardCount, Consumer<SnapshotResult> callback) {
+    public void releaseShards(Digest token, int firstOrdinal, int shardCount, Consumer<SnapshotResult> callback) {
         new ShardRound(
                         services,
                         transport,
@@ -125,7 +131,7 @@ public final class SnapshotClient {
                         _ -> true,
                         states -> callback.accept(
                                 states.isPresent() ? new SnapshotResult.Released() : Failure.UNAVAILABLE))
-                .startRound(firstShard, shardCount);
+                .startRound(firstOrdinal, shardCount);
     }
 
     /**
@@ -163,7 +169,7 @@ public final class SnapshotClient {
                                     || findFailure(state, target).isPresent(),
                             callback,
                             newStates -> advanceShards(target, steps, newStates, callback))
-                    .startRound(step.firstShard(), step.shardCount());
+                    .startRound(step.firstOrdinal(), step.shardCount());
         } else {
             callback.accept(new SnapshotResult.Created(target.epoch()));
         }

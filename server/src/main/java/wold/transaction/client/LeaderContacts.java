@@ -20,7 +20,7 @@ final class LeaderContacts {
 
     LeaderContacts(Router router) {
         this.router = router;
-        int groupCount = router.getShardCount() + 1;
+        int groupCount = router.getRanges().getGroupCount();
         answerMillisByShard = new long[groupCount];
         nextProbeMillisByShard = new long[groupCount];
         leaderIdByShard = new int[groupCount];

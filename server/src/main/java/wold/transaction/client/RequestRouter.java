@@ -7,7 +7,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import wold.item.KeyLayout;
 import wold.load.Refusal;
 import wold.routing.Router;
 import wold.runtime.PeerStatus;
@@ -302,7 +301,7 @@ public final class RequestRouter {
         if (request instanceof Request.Submit submit) {
             for (int index = 0; refusal == null && index < submit.operations().size(); index++) {
                 byte[] key = submit.operations().get(index).key();
-                refusal = services.policy.checkShard(KeyLayout.getShard(key, router.getShardCount()));
+                refusal = services.policy.checkShard(router.getRanges().getShardOfKey(key));
             }
         }
         return refusal == null ? null : new Result.Refused(refusal);

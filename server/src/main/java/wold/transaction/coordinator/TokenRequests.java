@@ -3,7 +3,6 @@ package wold.transaction.coordinator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
-import wold.item.KeyLayout;
 import wold.ledger.LedgerEntry;
 import wold.ledger.TokenLedger;
 import wold.load.AdmissionQueue;
@@ -229,8 +228,7 @@ public final class TokenRequests {
         }
         int[] operationShards = new int[operations.size()];
         for (int index = 0; index < operationShards.length; index++) {
-            operationShards[index] =
-                    KeyLayout.getShardOfPrefix(operations.getKeyPrefix(index), services.router.getShardCount());
+            operationShards[index] = services.router.getRanges().getShardOfPrefix(operations.getKeyPrefix(index));
             if (services.router.isLeaderless(operationShards[index])) {
                 // An attempt started now would hold the other participants' items until that election ends.
                 postponeSubmit(leader, caller, submit);

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
-import wold.item.KeyLayout;
 import wold.ledger.TokenLedger;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
@@ -96,7 +95,7 @@ public final class Admission {
         for (int index = 0; index < operations.size() && !fullUntilMillisByShard.isEmpty(); index++) {
             Operation operation = operations.get(index);
             Long fullUntilMillis = fullUntilMillisByShard.computeIfPresent(
-                    KeyLayout.getShard(operation.key(), services.router.getShardCount()),
+                    services.router.getRanges().getShardOfKey(operation.key()),
                     (_, untilMillis) -> untilMillis > services.timers.getNowMillis() ? untilMillis : null);
             if (fullUntilMillis != null && WritePrograms.hasAttributes(operation.program())) {
                 return true;

@@ -59,6 +59,6 @@ public final class WatermarkExchange {
     }
 
     private IntStream streamAllShards() {
-        return IntStream.rangeClosed(0, services.router.getShardCount());
+        return IntStream.range(0, services.router.getRanges().getGroupCount());
     }
 }

@@ -35,7 +35,7 @@ public final class WatermarkSender {
     }
 
     public void queueReport(int nodeId) {
-        if (services.hasRelays && services.router.getShardCount() <= MAX_EXCHANGE_SHARD_COUNT) {
+        if (services.hasRelays && services.router.getRanges().getDataShardCount() <= MAX_EXCHANGE_SHARD_COUNT) {
             exchange.requestRounds();
         } else if (nodeId != services.context.nodeId()
                 && nodeId != PeerStatus.NO_NODE

@@ -119,7 +119,7 @@ public final class PlainWriter {
         if (!canAppend(leader, caller, write)) {
             return;
         }
-        if (leader.shard != services.router.getShardCount() && !admitWrite(leader, caller, write)) {
+        if (leader.shard != services.router.getRanges().getMetadataShard() && !admitWrite(leader, caller, write)) {
             return;
         }
         if (refuseWithoutMemory(leader, caller, items.getKnownBytes(leader, operation))) {
@@ -222,7 +222,7 @@ public final class PlainWriter {
 
     private @Nullable Result findRefusal(ShardLeader leader, Caller caller, Request.Write write) {
         // An operator must be able to add nodes to an overloaded or full cluster.
-        if (leader.shard == services.router.getShardCount() && !services.isStale(caller)) {
+        if (leader.shard == services.router.getRanges().getMetadataShard() && !services.isStale(caller)) {
             return null;
         }
         return services.admission.findRefusal(caller, leader.lacksSpace(List.of(write.operation())));
@@ -312,8 +312,9 @@ public final class PlainWriter {
 
     /** Returns whether the write was refused. The metadata group is exempt. */
     private boolean refuseWithoutMemory(ShardLeader leader, Caller caller, int byteCount) {
-        Refusal refusal =
-                leader.shard == services.router.getShardCount() ? null : services.admission.checkWriteMemory(byteCount);
+        Refusal refusal = leader.shard == services.router.getRanges().getMetadataShard()
+                ? null
+                : services.admission.checkWriteMemory(byteCount);
         if (refusal != null) {
             leader.sendReply(caller, new Result.Refused(refusal));
         }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import wold.item.KeyLayout;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
@@ -101,7 +100,8 @@ final class MultiShardKeyRead {
     private List<ReadRound.Part> createParts() {
         keyIndexesByShard.clear();
         for (int index = 0; index < roundKeyCount; index++) {
-            int shard = KeyLayout.getShard(selection.keys().get(index), services.router.getShardCount());
+            int shard =
+                    services.router.getRanges().getShardOfKey(selection.keys().get(index));
             keyIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(index);
         }
         int marginBytes = services.memory.getSmallReadBytes() / roundKeyCount;
@@ -220,7 +220,7 @@ final class MultiShardKeyRead {
     private void readFirstKey(Result.Items emptyResult) {
         byte[] key = selection.keys().getFirst();
         var read = new Request.Read(new Request.Keys(List.of(key), false));
-        requests.sendRequest(KeyLayout.getShard(key, services.router.getShardCount()), read, result -> {
+        requests.sendRequest(services.router.getRanges().getShardOfKey(key), read, result -> {
             if (result instanceof Result.Items items) {
                 emptyResult.items().set(0, items.items().getFirst());
                 emptyResult.unread().clear(0);

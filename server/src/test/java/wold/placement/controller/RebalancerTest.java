@@ -124,7 +124,7 @@ class RebalancerTest {
             Topology result = finishAllMoves(topology);
             for (int slot = 0; slot < replicaCount; slot++) {
                 IntSummaryStatistics shares = computeShares(result, slot);
-                assertThat(shares.getSum()).as("seed=%d", seed).isEqualTo(result.getShardCount() + 1);
+                assertThat(shares.getSum()).as("seed=%d", seed).isEqualTo(result.getGroupCount());
                 // A site's second slot must avoid the node of its first, which can cost a little balance.
                 assertThat(shares.getMax() - shares.getMin())
                         .as("seed=%d, slot=%d", seed, slot)
@@ -141,7 +141,7 @@ class RebalancerTest {
                 MAX_MOVES_PER_NODE,
                 Rebalancer.MAX_MOVES,
                 ++mapVersion);
-        for (int shard = 0; shard <= result.getShardCount(); shard++) {
+        for (int shard = 0; shard < result.getGroupCount(); shard++) {
             int[] replicas = result.getReplicas(shard);
             assertThat(replicas).doesNotHaveDuplicates();
             for (int slot = 0; slot < replicas.length; slot++) {
@@ -180,7 +180,7 @@ class RebalancerTest {
     }
 
     private static long countPeers(Topology topology, int nodeId) {
-        return IntStream.rangeClosed(0, topology.getShardCount())
+        return IntStream.range(0, topology.getGroupCount())
                 .mapToObj(topology::getReplicas)
                 .filter(ids -> Arrays.stream(ids).anyMatch(id -> id == nodeId))
                 .flatMapToInt(Arrays::stream)

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.codec.ByteWriter;
+import wold.item.ShardRanges;
 import wold.load.AdmissionLevel;
 import wold.load.LoadControl;
 import wold.load.NodeLevels;
@@ -74,7 +75,7 @@ class CommitWatchesTest implements Outbox {
                 new LoadControl(
                         context,
                         new AdmissionLevel(1),
-                        new NodeLevels(context, 1, _ -> 1),
+                        new NodeLevels(context, () -> ShardRanges.createEqual(1), _ -> 1),
                         settings.getMaxQueueNanos()),
                 new Watermarks(2),
                 new RequestMemory(settings.maxRequestBytes()),

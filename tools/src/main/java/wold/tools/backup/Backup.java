@@ -65,8 +65,7 @@ final class Backup {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         ClusterReport placement = cluster.describeCluster();
         var throttle = new Throttle(Objects.requireNonNullElse(options.maxMibPerSecond, computeDefaultRate(placement)));
-        // The last group is the metadata group.
-        int[] shards = IntStream.range(0, placement.followerIds().size() - 1)
+        int[] shards = IntStream.range(0, placement.ranges().size())
                 .filter(shard -> shard % options.workerCount == options.workerIndex)
                 .toArray();
         List<TableSchema> earlierTables = fetchSchemas();

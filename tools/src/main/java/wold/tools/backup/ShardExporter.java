@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import wold.item.ShardRanges;
 import wold.node.monitoring.ClusterReport;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
@@ -34,6 +35,7 @@ final class ShardExporter {
     private final Semaphore largePagePermits = new Semaphore(MAX_LARGE_PAGES, true);
     private final ClusterClient cluster;
     private final ClusterReport placement;
+    private final ShardRanges ranges;
     private final SnapshotLease lease;
     private final Path backupDirectory;
     private final Throttle throttle;
@@ -48,17 +50,21 @@ final class ShardExporter {
             ProgressReporter progress) {
         this.cluster = cluster;
         this.placement = placement;
+        ranges = placement.createRangeTable();
         this.lease = lease;
         this.backupDirectory = backupDirectory;
         this.throttle = throttle;
         this.progress = progress;
     }
 
-    /** Returns nothing, and leaves no file, if the shard has no item of the table. */
+    /** Returns nothing, and leaves no file, if the data shard with the ordinal {@code shard} has no item of the table. */
     Optional<DataFile> exportShard(String tableName, int shard) {
         // A node reads from its own site's replica, so a follower's node reads from its own store.
         List<ClusterFile.Node> followers = cluster.getNodes().stream()
-                .filter(node -> placement.followerIds().get(shard).contains(node.id()))
+                .filter(node -> placement
+                        .followerIds()
+                        .get(ranges.getShardOfOrdinal(shard))
+                        .contains(node.id()))
                 .toList();
         Map<String, Object> request = new HashMap<>(Map.of(
                 "Epoch", lease.getEpoch(), "Nonce", lease.getNonce(shard), "TableName", tableName, "Shard", shard));

@@ -107,7 +107,7 @@ final class BulkWriter {
         int itemCount = entity == Entity.ACCOUNT ? dataset.memberCount() : dataset.merchantCount();
         for (int index = 0; index < itemCount; index++) {
             int hash = writer.hashPartitionKey(entity, index);
-            LongStream.Builder builder = builders[KeyLayout.getShardOfHash(hash, builders.length)];
+            LongStream.Builder builder = builders[KeyLayout.getPartIndex(hash, builders.length)];
             if (builder != null) {
                 builder.add(Integer.toUnsignedLong(hash) << (Integer.SIZE - 1) | index);
             }

@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.node.admin.OperatorApi;
 import wold.node.monitoring.ClusterReport;
 import wold.tools.bench.http.BlockingClient;
@@ -35,6 +37,7 @@ public final class ShardClients implements AutoCloseable {
     private final List<String> generatorSites;
     private final Role role;
     private final int shardCount;
+    private final ShardRanges ranges;
     private final List<Integer> ownedShards;
 
     /** The nodes that held the owned shards at the start. */
@@ -67,7 +70,8 @@ public final class ShardClients implements AutoCloseable {
         this.generatorSites = generatorSites;
         this.role = role;
         ClusterReport placement = fetchPlacement();
-        shardCount = placement.preferredLeaderIds().size() - 1;
+        shardCount = placement.ranges().size();
+        ranges = placement.createRangeTable();
         ownedShards = IntStream.range(
                         generator.index() * shardCount / generator.count(),
                         (generator.index() + 1) * shardCount / generator.count())
@@ -76,8 +80,8 @@ public final class ShardClients implements AutoCloseable {
         Collections.shuffle(ownedShards, new Random(generator.index()));
         Set<Integer> replicaIds = new HashSet<>();
         for (int shard : ownedShards) {
-            replicaIds.add(placement.preferredLeaderIds().get(shard));
-            replicaIds.addAll(placement.followerIds().get(shard));
+            replicaIds.add(placement.preferredLeaderIds().get(findOwner(shard)));
+            replicaIds.addAll(placement.followerIds().get(findOwner(shard)));
         }
         nodeById = placement.nodes().stream()
                 .filter(node -> replicaIds.contains(node.id()))
@@ -92,6 +96,11 @@ public final class ShardClients implements AutoCloseable {
         selectReplicas(placement);
     }
 
+    /** This class numbers equal parts of the hash space, one for each data shard. Returns the shard in which one starts. */
+    private int findOwner(int partIndex) {
+        return ranges.getShardOfHash((int) KeyLayout.getPartStart(partIndex, shardCount));
+    }
+
     private ClusterReport fetchPlacement() {
         return OperatorApi.MAPPER.treeToValue(gatewayClient.call("DescribeCluster", Map.of()), ClusterReport.class);
     }
@@ -99,8 +108,8 @@ public final class ShardClients implements AutoCloseable {
     private void selectReplicas(ClusterReport placement) {
         for (int shard : ownedShards) {
             List<Integer> nodeIds = role == Role.LEADER
-                    ? List.of(placement.preferredLeaderIds().get(shard))
-                    : placement.followerIds().get(shard);
+                    ? List.of(placement.preferredLeaderIds().get(findOwner(shard)))
+                    : placement.followerIds().get(findOwner(shard));
             List<ClusterReport.Node> nodes = nodeIds.stream()
                     .filter(nodeById::containsKey)
                     .map(nodeById::get)

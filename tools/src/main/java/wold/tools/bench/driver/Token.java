@@ -66,7 +66,7 @@ final class Token {
     /** Returns the token's range of hashes, by the rule that selects its coordinator's shard. */
     int computeHashRange(RequestDigests digests) {
         int hash = (int) (digests.digestToken(id.toString()).high() >>> Integer.SIZE);
-        return KeyLayout.getShardOfHash(hash, Interval.TOKEN_RANGE_COUNT);
+        return KeyLayout.getPartIndex(hash, Interval.TOKEN_RANGE_COUNT);
     }
 
     static boolean isInProgress(Reply reply) {

@@ -1,0 +1,33 @@
+package wold.item;
+
+import java.util.Arrays;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.runtime.KeyRange;
+
+/** The unsigned 32-bit hashes from {@code start} to below {@code end}, of partition keys and of tokens. */
+public record HashRange(long start, long end) {
+    public static final long HASH_COUNT = 1L << Integer.SIZE;
+
+    /** The range of the metadata group, which owns one table instead. */
+    public static final HashRange EMPTY = new HashRange(0, 0);
+
+    /** Returns the keys of a table whose hashes are in this range. */
+    public KeyRange createKeyRange(int tableId) {
+        return new KeyRange(KeyLayout.createHashBound(tableId, start), KeyLayout.createHashBound(tableId, end));
+    }
+
+    /** Returns whether {@code keys} are of one table, and all their hashes are in this range. */
+    public boolean containsKeys(KeyRange keys) {
+        KeyRange ownKeys = createKeyRange(KeyLayout.getTableId(keys.start()));
+        return ownKeys.contains(keys.start()) && Arrays.compareUnsigned(keys.end(), ownKeys.end()) <= 0;
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarint(start).writeVarint(end);
+    }
+
+    public static HashRange readFrom(ByteReader reader) {
+        return new HashRange(reader.readVarlong(), reader.readVarlong());
+    }
+}

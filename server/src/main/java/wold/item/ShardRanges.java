@@ -1,0 +1,193 @@
+package wold.item;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
+
+/**
+ * The range table: the data shard that owns each hash, and the id of the metadata group. Immutable.
+ *
+ * <p>The ids of all groups are the numbers below {@link #getGroupCount}, in any order of their ranges. A <em>range
+ * index</em> counts the data shards in hash order. An <em>ordinal</em> counts them in id order, so a new shard changes none.
+ */
+public final class ShardRanges {
+    /** Each id must fit a message address, and its successor a storage key's prefix. */
+    public static final int MAX_SHARD_COUNT = 65_534;
+
+    private static final int BUCKETS_PER_SHARD = 4;
+    private static final char SEVERAL_SHARDS = Character.MAX_VALUE;
+
+    /** By range index, and then {@link HashRange#HASH_COUNT}. */
+    private final long[] startHashes;
+
+    private final int[] shardByRangeIndex;
+    private final int[] rangeIndexByShard;
+    private final int metadataShard;
+
+    /** The owners of equal parts of the hash space. Only a part that contains a boundary needs a search. */
+    private final char[] shardByBucket;
+
+    /**
+     * Throws {@link IllegalArgumentException} unless the ranges cover the hash space and the ids have no gap.
+     *
+     * @param startHashes the first hash of each of {@code shards}, ascending from 0
+     */
+    public ShardRanges(long[] startHashes, int[] shards, int metadataShard) {
+        checkShardCount(shards.length);
+        if (startHashes.length != shards.length || startHashes[0] != 0) {
+            throw new IllegalArgumentException(
+                    "startHashes must begin with 0 and have shardCount=" + shards.length + " elements");
+        }
+        this.startHashes = Arrays.copyOf(startHashes, shards.length + 1);
+        this.startHashes[shards.length] = HashRange.HASH_COUNT;
+        this.metadataShard = metadataShard;
+        shardByRangeIndex = shards.clone();
+        rangeIndexByShard = new int[shards.length + 1];
+        Arrays.fill(rangeIndexByShard, -1);
+        for (int index = 0; index <= shards.length; index++) {
+            int shard = index < shards.length ? shards[index] : metadataShard;
+            if (shard < 0 || shard > shards.length || rangeIndexByShard[shard] >= 0) {
+                throw new IllegalArgumentException("shard=" + shard + " is repeated or not from 0 to " + shards.length);
+            }
+            if (index > 0 && this.startHashes[index] <= this.startHashes[index - 1]) {
+                throw new IllegalArgumentException("the range of shard=" + shards[index - 1] + " is empty");
+            }
+            rangeIndexByShard[shard] = index;
+        }
+        shardByBucket = new char[BUCKETS_PER_SHARD * shards.length];
+        for (int bucket = 0, index = 0; bucket < shardByBucket.length; bucket++) {
+            while (this.startHashes[index + 1] <= KeyLayout.getPartStart(bucket, shardByBucket.length)) {
+                index++;
+            }
+            boolean hasOneShard =
+                    KeyLayout.getPartStart(bucket + 1, shardByBucket.length) <= this.startHashes[index + 1];
+            shardByBucket[bucket] = hasOneShard ? (char) shards[index] : SEVERAL_SHARDS;
+        }
+    }
+
+    /** Returns the table of a new cluster, and of a map before format 4: equal ranges in id order, then the metadata group. */
+    public static ShardRanges createEqual(int shardCount) {
+        checkShardCount(shardCount);
+        return new ShardRanges(
+                IntStream.range(0, shardCount)
+                        .mapToLong(shard -> KeyLayout.getPartStart(shard, shardCount))
+                        .toArray(),
+                IntStream.range(0, shardCount).toArray(),
+                shardCount);
+    }
+
+    private static void checkShardCount(int shardCount) {
+        if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
+        }
+    }
+
+    public int getDataShardCount() {
+        return shardByRangeIndex.length;
+    }
+
+    /** Returns the number of Raft groups, which is the length of an array by id. */
+    public int getGroupCount() {
+        return rangeIndexByShard.length;
+    }
+
+    public int getMetadataShard() {
+        return metadataShard;
+    }
+
+    public boolean isDataShard(int shard) {
+        return shard >= 0 && shard < getGroupCount() && shard != metadataShard;
+    }
+
+    /** Returns the ids of the data shards in ascending order. */
+    public IntStream streamDataShards() {
+        return IntStream.range(0, getDataShardCount()).map(this::getShardOfOrdinal);
+    }
+
+    public int getShardOfOrdinal(int ordinal) {
+        return ordinal < metadataShard ? ordinal : ordinal + 1;
+    }
+
+    public int getShardOfRangeIndex(int rangeIndex) {
+        return shardByRangeIndex[rangeIndex];
+    }
+
+    /** The metadata group follows the last range. */
+    public int getRangeIndex(int shard) {
+        return rangeIndexByShard[shard];
+    }
+
+    public HashRange getRange(int shard) {
+        int index = rangeIndexByShard[shard];
+        return shard == metadataShard ? HashRange.EMPTY : new HashRange(startHashes[index], startHashes[index + 1]);
+    }
+
+    /** Returns the shard of a key, or of a range bound, of at least {@link KeyLayout#PREFIX_BYTES} bytes. */
+    public int getShardOfKey(byte[] key) {
+        return getShardOfPrefix(KeyLayout.getPrefix(key));
+    }
+
+    public int getShardOfPrefix(long prefix) {
+        return KeyLayout.isMetadataPrefix(prefix) ? metadataShard : getShardOfHash((int) prefix);
+    }
+
+    public int getShardOfToken(Digest token) {
+        return getShardOfHash(KeyLayout.getTokenHash(token));
+    }
+
+    public int getShardOfHash(int hash) {
+        char shard = shardByBucket[KeyLayout.getPartIndex(hash, shardByBucket.length)];
+        if (shard != SEVERAL_SHARDS) {
+            return shard;
+        }
+        int index = Arrays.binarySearch(startHashes, Integer.toUnsignedLong(hash));
+        return shardByRangeIndex[index >= 0 ? index : -index - 2];
+    }
+
+    /** Writes the lengths of the ranges and the differences of the ids, which compress well. */
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarint(getDataShardCount()).writeVarint(metadataShard);
+        int previousShard = 0;
+        for (int index = 0; index < getDataShardCount(); index++) {
+            writer.writeVarint(index == 0 ? 0 : startHashes[index] - startHashes[index - 1])
+                    .writeVarint(Math.floorMod(shardByRangeIndex[index] - previousShard, getGroupCount()));
+            previousShard = shardByRangeIndex[index];
+        }
+    }
+
+    public static ShardRanges readFrom(ByteReader reader) {
+        int[] shards = new int[reader.readCount()];
+        long[] startHashes = new long[shards.length];
+        int metadataShard = reader.readVarint();
+        for (int index = 0; index < shards.length; index++) {
+            startHashes[index] = (index == 0 ? 0 : startHashes[index - 1]) + reader.readVarlong();
+            shards[index] = ((index == 0 ? 0 : shards[index - 1]) + reader.readVarint()) % (shards.length + 1);
+        }
+        try {
+            return new ShardRanges(startHashes, shards, metadataShard);
+        } catch (IllegalArgumentException exception) {
+            throw new DecodingException("invalid range table: " + exception.getMessage());
+        }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ShardRanges ranges
+                && Arrays.equals(startHashes, ranges.startHashes)
+                && Arrays.equals(shardByRangeIndex, ranges.shardByRangeIndex);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Arrays.hashCode(startHashes) + Arrays.hashCode(shardByRangeIndex);
+    }
+
+    @Override
+    public String toString() {
+        return "ShardRanges[bounds=%s, shards=%s, metadataShard=%d]"
+                .formatted(Arrays.toString(startHashes), Arrays.toString(shardByRangeIndex), metadataShard);
+    }
+}
