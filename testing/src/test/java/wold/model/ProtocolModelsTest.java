@@ -3,6 +3,7 @@ package wold.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,6 +21,14 @@ class ProtocolModelsTest {
     void findsAViolationWithoutACommitRule(TransactionModel.Rule rule) {
         assertThat(TransactionModel.searchRandomly("without " + rule, EnumSet.complementOf(EnumSet.of(rule)), 500))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "TIMESTAMP_.*")
+    void findsAViolationWithoutATimestampRule(TransactionModel.Rule rule) {
+        var rules = EnumSet.complementOf(EnumSet.of(rule));
+        assertThat(LongStream.range(0, 20_000).anyMatch(seed -> TransactionModel.runSchedule(seed, rules) != null))
+                .isTrue();
     }
 
     @Test

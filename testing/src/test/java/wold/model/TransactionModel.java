@@ -36,6 +36,7 @@ public class TransactionModel {
     static final int[] PARTICIPANTS = {1, 2};
     static final int PLAIN_WRITER = 9;
     static final int MAX_VOTES_PER_ATTEMPT_AND_TERM = 2;
+    static final int MAX_CLOCK_SKEW = 8;
     static final int MAX_SCHEDULE_STEPS = 160;
     static final int MAX_QUIESCENCE_ROUNDS = 6;
     static final int MAX_FRONTIER_SIZE = 6_000_000;
@@ -104,7 +105,17 @@ public class TransactionModel {
         FINAL_KEEPS_VOTE,
         FINAL_OBEYS_FENCE,
         FINAL_OBEYS_MARK,
-        DEFERRED_SHARD_VOTES
+        DEFERRED_SHARD_VOTES,
+        // Rules of commit timestamps.
+        TIMESTAMP_EXCEEDS_LOG,
+        TIMESTAMP_IS_MAXIMUM,
+        TIMESTAMP_IGNORES_LOST_VOTES,
+        TIMESTAMP_ADVANCES_AT_INSTALL,
+        TIMESTAMP_IN_CONDITIONAL_COMMIT,
+        TIMESTAMP_IN_FINAL_PREPARE,
+        TIMESTAMP_IN_DECISION,
+        TIMESTAMP_RESOLVED_BELOW_PENDING_VOTE,
+        TIMESTAMP_RESOLVED_IS_COMMITTED
     }
 
     enum ReaderMode {
@@ -116,7 +127,8 @@ public class TransactionModel {
     /**
      * With {@code isReduced}, shard 2 never fails over, and a shard that has no failover left commits each entry at
      * once. A later commit would only delay messages, which the network already does. {@code maxNotices} also counts
-     * conditional commits. With {@code maxDeferrals} of 0, no attempt has a last agent.
+     * conditional commits. With {@code maxDeferrals} of 0, no attempt has a last agent. {@code clockSeed} selects the
+     * reading of each leader's clock; if it is 0, no leader logs its clock without a write.
      */
     record Bounds(
             String name,
@@ -130,26 +142,27 @@ public class TransactionModel {
             ReaderMode reader,
             boolean isReduced,
             boolean hasRevoke,
-            int maxDeferrals) {}
+            int maxDeferrals,
+            long clockSeed) {}
 
     static final List<Bounds> EXHAUSTIVE_BOUNDS = List.of(
-            new Bounds("recovery", 1, 1, 2, 0, 1, true, true, ReaderMode.NONE, true, false, 0),
-            new Bounds("notice", 1, 1, 0, 1, 2, true, true, ReaderMode.NONE, true, false, 0),
-            new Bounds("read", 1, 1, 0, 1, 0, true, false, ReaderMode.SINGLE, true, false, 0),
-            new Bounds("collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 0),
-            new Bounds("resend", 1, 2, 0, 0, 1, false, false, ReaderMode.NONE, true, false, 0),
-            new Bounds("conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 0),
-            new Bounds("failover", 1, 1, 1, 1, 1, false, false, ReaderMode.NONE, true, false, 0),
-            new Bounds("resend-recovery", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, false, 0),
-            new Bounds("revoke", 1, 1, 2, 0, 1, false, true, ReaderMode.NONE, true, true, 0),
-            new Bounds("revoke-resend", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, true, 0),
-            new Bounds("final-notice", 1, 1, 0, 1, 1, true, true, ReaderMode.NONE, true, false, 1),
-            new Bounds("final-recovery", 1, 1, 1, 0, 1, true, true, ReaderMode.NONE, true, true, 2),
-            new Bounds("final-read", 1, 1, 0, 1, 0, false, false, ReaderMode.SINGLE, true, false, 1),
-            new Bounds("final-collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 1),
-            new Bounds("final-failover", 1, 1, 1, 1, 0, false, false, ReaderMode.NONE, true, false, 1),
-            new Bounds("final-resend", 1, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1),
-            new Bounds("final-conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1));
+            new Bounds("recovery", 1, 1, 2, 0, 1, true, true, ReaderMode.NONE, true, false, 0, 0),
+            new Bounds("notice", 1, 1, 0, 1, 2, true, true, ReaderMode.NONE, true, false, 0, 0),
+            new Bounds("read", 1, 1, 0, 1, 0, true, false, ReaderMode.SINGLE, true, false, 0, 0),
+            new Bounds("collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 0, 0),
+            new Bounds("resend", 1, 2, 0, 0, 1, false, false, ReaderMode.NONE, true, false, 0, 0),
+            new Bounds("conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 0, 0),
+            new Bounds("failover", 1, 1, 1, 1, 1, false, false, ReaderMode.NONE, true, false, 0, 0),
+            new Bounds("resend-recovery", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, false, 0, 0),
+            new Bounds("revoke", 1, 1, 2, 0, 1, false, true, ReaderMode.NONE, true, true, 0, 0),
+            new Bounds("revoke-resend", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, true, 0, 0),
+            new Bounds("final-notice", 1, 1, 0, 1, 1, true, true, ReaderMode.NONE, true, false, 1, 0),
+            new Bounds("final-recovery", 1, 1, 1, 0, 1, true, true, ReaderMode.NONE, true, true, 2, 0),
+            new Bounds("final-read", 1, 1, 0, 1, 0, false, false, ReaderMode.SINGLE, true, false, 1, 0),
+            new Bounds("final-collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 1, 0),
+            new Bounds("final-failover", 1, 1, 1, 1, 0, false, false, ReaderMode.NONE, true, false, 1, 0),
+            new Bounds("final-resend", 1, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1, 0),
+            new Bounds("final-conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1, 0));
 
     enum Outcome {
         UNDECIDED,
@@ -173,10 +186,10 @@ public class TransactionModel {
     }
 
     /** The outcome of an attempt with the reason and vote id of each participant. */
-    record Result(Outcome outcome, Reason reason1, Reason reason2, int voteId1, int voteId2) {
-        static final Result UNDECIDED = new Result(Outcome.UNDECIDED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0);
-        static final Result ABANDONED = new Result(Outcome.ABANDONED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0);
-        static final Result REVOKED = new Result(Outcome.REVOKED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0);
+    record Result(Outcome outcome, Reason reason1, Reason reason2, int voteId1, int voteId2, int timestamp) {
+        static final Result UNDECIDED = new Result(Outcome.UNDECIDED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0, 0);
+        static final Result ABANDONED = new Result(Outcome.ABANDONED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0, 0);
+        static final Result REVOKED = new Result(Outcome.REVOKED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0, 0);
 
         static Result combineVotes(Vote first, Vote second) {
             boolean isUnanimous = first.reason == Reason.YES && second.reason == Reason.YES;
@@ -185,7 +198,12 @@ public class TransactionModel {
                     first.reason,
                     second.reason,
                     first.voteId,
-                    second.voteId);
+                    second.voteId,
+                    Math.max(first.timestamp, second.timestamp));
+        }
+
+        Result withTimestamp(int newTimestamp) {
+            return new Result(outcome, reason1, reason2, voteId1, voteId2, newTimestamp);
         }
 
         int getVoteId(int shard) {
@@ -197,7 +215,8 @@ public class TransactionModel {
         }
 
         long computeHash() {
-            return hashFields(outcome.ordinal(), reason1.ordinal(), reason2.ordinal(), voteId1, voteId2);
+            return mixHash(
+                    hashFields(outcome.ordinal(), reason1.ordinal(), reason2.ordinal(), voteId1, voteId2), timestamp);
         }
 
         @Override
@@ -208,15 +227,15 @@ public class TransactionModel {
         }
     }
 
-    record Vote(int attemptId, int voteId, Reason reason, long baseValue, Resolution resolution) {
-        static final Vote ABSENT = new Vote(0, 0, Reason.NO_VOTE, 0, Resolution.UNRESOLVED);
+    record Vote(int attemptId, int voteId, Reason reason, long baseValue, Resolution resolution, int timestamp) {
+        static final Vote ABSENT = new Vote(0, 0, Reason.NO_VOTE, 0, Resolution.UNRESOLVED, 0);
 
         boolean isPending() {
             return reason == Reason.YES && resolution == Resolution.UNRESOLVED;
         }
 
         long computeHash() {
-            return hashFields(attemptId, voteId, reason.ordinal(), baseValue, resolution.ordinal());
+            return mixHash(hashFields(attemptId, voteId, reason.ordinal(), baseValue, resolution.ordinal()), timestamp);
         }
     }
 
@@ -233,7 +252,7 @@ public class TransactionModel {
 
     record Prepare(int term, int attemptId) implements Request {}
 
-    record FinalPrepare(int term, int attemptId, Deferral deferral) implements Request {}
+    record FinalPrepare(int term, int attemptId, Deferral deferral, int timestamp) implements Request {}
 
     record Commit(int term, int attemptId, Result result) implements Request {}
 
@@ -292,14 +311,26 @@ public class TransactionModel {
                 hashFields(16, term, attemptId, shard, result.computeHash());
             case Deferral(int shard, int attemptId, int term, int index) ->
                 hashFields(17, shard, attemptId, term, index);
-            case FinalPrepare(int term, int attemptId, Deferral deferral) ->
-                hashFields(18, term, attemptId, hashMessage(deferral), 0);
+            case FinalPrepare(int term, int attemptId, Deferral deferral, int timestamp) ->
+                hashFields(18, term, attemptId, hashMessage(deferral), timestamp);
         };
     }
 
+    /** The highest timestamp in a log prefix, and the commit timestamp of each write of the item, in order. */
+    record Timestamps(int last, List<Integer> writes) {
+        Timestamps advanceTo(int timestamp) {
+            return new Timestamps(Math.max(last, timestamp), writes);
+        }
+
+        Timestamps addWrite(int timestamp) {
+            return new Timestamps(last, appendElement(writes, timestamp));
+        }
+    }
+
     /** The state machine of a shard after a log prefix. {@code markOwner} is an attemptId, or 0 if unmarked. */
-    record ShardState(long value, int markOwner, int fenceTerm, List<Vote> votes, List<Attempt> attempts) {
-        static final ShardState INITIAL = new ShardState(0, 0, 0, List.of(), List.of());
+    record ShardState(
+            long value, int markOwner, int fenceTerm, List<Vote> votes, List<Attempt> attempts, Timestamps timestamps) {
+        static final ShardState INITIAL = new ShardState(0, 0, 0, List.of(), List.of(), new Timestamps(0, List.of()));
 
         Vote findVote(int attemptId) {
             for (Vote vote : votes) if (vote.attemptId == attemptId) return vote;
@@ -312,11 +343,15 @@ public class TransactionModel {
         }
 
         ShardState setItem(long newValue, int newMarkOwner) {
-            return new ShardState(newValue, newMarkOwner, fenceTerm, votes, attempts);
+            return new ShardState(newValue, newMarkOwner, fenceTerm, votes, attempts, timestamps);
+        }
+
+        ShardState setTimestamps(Timestamps newTimestamps) {
+            return new ShardState(value, markOwner, fenceTerm, votes, attempts, newTimestamps);
         }
 
         ShardState setFence(int term) {
-            return new ShardState(value, markOwner, Math.max(term, fenceTerm), votes, attempts);
+            return new ShardState(value, markOwner, Math.max(term, fenceTerm), votes, attempts, timestamps);
         }
 
         /** Replaces the vote for {@code attemptId}; a null {@code vote} removes it. */
@@ -325,7 +360,7 @@ public class TransactionModel {
             newVotes.removeIf(existing -> existing.attemptId == attemptId);
             if (vote != null) newVotes.add(vote);
             newVotes.sort(Comparator.comparingInt(Vote::attemptId));
-            return new ShardState(value, markOwner, fenceTerm, List.copyOf(newVotes), attempts);
+            return new ShardState(value, markOwner, fenceTerm, List.copyOf(newVotes), attempts, timestamps);
         }
 
         /** Replaces the record of {@code attemptId}; a null {@code attempt} removes it. */
@@ -334,11 +369,11 @@ public class TransactionModel {
             newAttempts.removeIf(existing -> existing.attemptId == attemptId);
             if (attempt != null) newAttempts.add(attempt);
             newAttempts.sort(Comparator.comparingInt(Attempt::attemptId));
-            return new ShardState(value, markOwner, fenceTerm, votes, List.copyOf(newAttempts));
+            return new ShardState(value, markOwner, fenceTerm, votes, List.copyOf(newAttempts), timestamps);
         }
 
         long computeHash() {
-            long hash = hashFields(value, markOwner, fenceTerm, 0, 0);
+            long hash = hashFields(value, markOwner, fenceTerm, timestamps.last, timestamps.writes.hashCode());
             for (Vote vote : votes) hash = mixHash(hash, vote.computeHash());
             for (Attempt attempt : attempts)
                 hash = hashFields(hash, attempt.attemptId, attempt.result.computeHash(), attempt.hasEnd ? 1 : 0, 0);
@@ -439,6 +474,8 @@ public class TransactionModel {
 
     record WritePlain(int term) implements Action {}
 
+    record AdvanceTimestamp(int shard, int term) implements Action {}
+
     record StartRead(int shard, int term) implements Action {}
 
     record ReadFollower(int shard, long value) implements Action {}
@@ -466,6 +503,9 @@ public class TransactionModel {
         ReadProgress[] reads = {ReadProgress.INITIAL, ReadProgress.INITIAL, ReadProgress.INITIAL};
         /** Bit set of the writers that were reported committed before the read started; -1 before it starts. */
         int requiredWriters = -1;
+
+        /** The highest resolved timestamp that each shard has published. */
+        int[] resolvedTimestamps = new int[3];
 
         int expiredTokens;
         int attemptCount;
@@ -677,7 +717,8 @@ public class TransactionModel {
         void decideAttempt(int term, int attemptId, Result result) {
             var finalize = new Finalize(term, attemptId, result);
             ShardState tail = getLeader(COORDINATOR, term).getTail();
-            appendEntry(COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, result, false)), finalize);
+            Result stored = isEnabled(Rule.TIMESTAMP_IN_DECISION) ? result : result.withTimestamp(0);
+            appendEntry(COORDINATOR, term, tail.setAttempt(attemptId, new Attempt(attemptId, stored, false)), finalize);
             if (!isEnabled(Rule.FINALIZE_AFTER_DECISION_COMMITS)) sendMessage(finalize);
             if (result.outcome != Outcome.ABANDONED) sendMessage(new ClientReply(attemptId, result));
             sendMessage(
@@ -703,9 +744,20 @@ public class TransactionModel {
             var results = new ArrayList<Result>(2);
             for (Vote first : listVotes(1, attemptId, requiresDurable)) {
                 for (Vote second : listVotes(2, attemptId, requiresDurable))
-                    results.add(Result.combineVotes(first, second));
+                    results.add(
+                            Result.combineVotes(first, second).withTimestamp(computeCommitTimestamp(first, second)));
             }
             return results;
+        }
+
+        int computeCommitTimestamp(Vote first, Vote second) {
+            int timestamp = isEnabled(Rule.TIMESTAMP_IS_MAXIMUM)
+                    ? Math.max(first.timestamp, second.timestamp)
+                    : first.timestamp;
+            if (!isEnabled(Rule.TIMESTAMP_IGNORES_LOST_VOTES)) {
+                for (Vote vote : listVotes(1, first.attemptId, false)) timestamp = Math.max(timestamp, vote.timestamp);
+            }
+            return timestamp;
         }
 
         void addDecisionActions(List<Action> actions, int term, int attemptId) {
@@ -756,7 +808,7 @@ public class TransactionModel {
                         actions.add(new Decide(
                                 term,
                                 attemptId,
-                                new Result(Outcome.CANCELLED, vote.reason, Reason.YES, vote.voteId, 0)));
+                                new Result(Outcome.CANCELLED, vote.reason, Reason.YES, vote.voteId, 0, 0)));
                 }
             }
         }
@@ -767,11 +819,10 @@ public class TransactionModel {
             if (getLeader(COORDINATOR, term).committed.findAttempt(attemptId) == null
                     && isEnabled(Rule.FINAL_AFTER_BEGIN_COMMITS)) return;
             for (Message message : network) {
-                if (message instanceof Deferral deferral
-                        && deferral.attemptId == attemptId
-                        && listVotes(3 - deferral.shard, attemptId, isEnabled(Rule.FINAL_AFTER_DURABLE_VOTES)).stream()
-                                .anyMatch(vote -> vote.reason == Reason.YES)) {
-                    actions.add(new SendFinalPrepare(new FinalPrepare(term, attemptId, deferral)));
+                if (!(message instanceof Deferral deferral) || deferral.attemptId != attemptId) continue;
+                for (Vote vote : listVotes(3 - deferral.shard, attemptId, isEnabled(Rule.FINAL_AFTER_DURABLE_VOTES))) {
+                    if (vote.reason == Reason.YES)
+                        actions.add(new SendFinalPrepare(new FinalPrepare(term, attemptId, deferral, vote.timestamp)));
                 }
             }
         }
@@ -962,8 +1013,14 @@ public class TransactionModel {
             int attemptId = request.attemptId();
             Vote vote = tail.findVote(attemptId);
             switch (request) {
-                case Prepare _ -> handlePrepare(shard, term, attemptId, false);
-                case FinalPrepare prepare -> handlePrepare(shard, term, attemptId, isFirstVote(term, prepare.deferral));
+                case Prepare _ -> handlePrepare(shard, term, attemptId, false, 0);
+                case FinalPrepare prepare ->
+                    handlePrepare(
+                            shard,
+                            term,
+                            attemptId,
+                            isFirstVote(term, prepare.deferral),
+                            isEnabled(Rule.TIMESTAMP_IN_FINAL_PREPARE) ? prepare.timestamp : 0);
                 case Commit commit -> appendEntry(shard, term, resolveVote(shard, tail, vote, commit.result));
                 case ConditionalCommit commit -> handleConditionalCommit(shard, term, commit);
                 case Release _ -> appendEntry(shard, term, resolveVote(shard, tail, vote, Result.ABANDONED));
@@ -1014,7 +1071,12 @@ public class TransactionModel {
             Vote committedVote = leader.committed.findVote(commit.attemptId);
             if ((committedVote == null || committedVote.voteId != vote.voteId)
                     && isEnabled(Rule.CONDITIONAL_WAITS_FOR_VOTE)) return;
-            appendEntry(shard, term, resolveVote(shard, tail, vote, Result.combineVotes(vote, vote)));
+            int timestamp = isEnabled(Rule.TIMESTAMP_IN_CONDITIONAL_COMMIT) ? commit.result.timestamp : vote.timestamp;
+            appendEntry(
+                    shard,
+                    term,
+                    resolveVote(
+                            shard, tail, vote, Result.combineVotes(vote, vote).withTimestamp(timestamp)));
             sendMessage(new ClientReply(commit.attemptId, commit.result));
         }
 
@@ -1030,7 +1092,7 @@ public class TransactionModel {
         }
 
         /** With {@code isLastAgent}, a yes vote is followed at once by the entry that installs it. */
-        void handlePrepare(int shard, int term, int attemptId, boolean isLastAgent) {
+        void handlePrepare(int shard, int term, int attemptId, boolean isLastAgent, int minTimestamp) {
             Leader leader = getLeader(shard, term);
             ShardState tail = leader.getTail();
             Vote existing = tail.findVote(attemptId);
@@ -1044,7 +1106,8 @@ public class TransactionModel {
                                     existing.voteId,
                                     existing.reason,
                                     existing.baseValue,
-                                    Resolution.UNRESOLVED)));
+                                    Resolution.UNRESOLVED,
+                                    existing.timestamp)));
                 }
                 return;
             }
@@ -1056,8 +1119,11 @@ public class TransactionModel {
             Reason reason = tail.markOwner != 0 && (!isLastAgent || isEnabled(Rule.FINAL_OBEYS_MARK))
                     ? Reason.CONFLICT
                     : countWrites(tail.value, PLAIN_WRITER) > 0 ? Reason.CONDITION_FAILED : Reason.YES;
-            var vote = new Vote(attemptId, 10 * term + voteCount + 1, reason, tail.value, Resolution.UNRESOLVED);
+            int timestamp = reason == Reason.YES ? Math.max(minTimestamp, computeNextTimestamp(shard, term)) : 0;
+            var vote = new Vote(
+                    attemptId, 10 * term + voteCount + 1, reason, tail.value, Resolution.UNRESOLVED, timestamp);
             ShardState state = tail.setVote(attemptId, vote)
+                    .setTimestamps(tail.timestamps.advanceTo(timestamp))
                     .setItem(tail.value, reason == Reason.YES ? attemptId : tail.markOwner);
             var position = new CommittedPosition(shard, attemptId, vote.voteId);
             if (isLastAgent || isEnabled(Rule.FINAL_COUNTS_ORDINARY_DROPS))
@@ -1087,9 +1153,41 @@ public class TransactionModel {
                     vote.voteId,
                     vote.reason,
                     vote.baseValue,
-                    shouldInstall ? Resolution.INSTALLED : Resolution.RELEASED);
-            return state.setItem(shouldInstall ? vote.baseValue * 10 + getToken(vote.attemptId) : state.value, 0)
+                    shouldInstall ? Resolution.INSTALLED : Resolution.RELEASED,
+                    vote.timestamp);
+            Timestamps timestamps = shouldInstall ? state.timestamps.addWrite(result.timestamp) : state.timestamps;
+            if (shouldInstall && isEnabled(Rule.TIMESTAMP_ADVANCES_AT_INSTALL))
+                timestamps = timestamps.advanceTo(result.timestamp);
+            return state.setTimestamps(timestamps)
+                    .setItem(shouldInstall ? vote.baseValue * 10 + getToken(vote.attemptId) : state.value, 0)
                     .setVote(vote.attemptId, isEnabled(Rule.KEEP_VOTE_UNTIL_FINALIZE) ? resolved : null);
+        }
+
+        // Timestamps.
+
+        /** The clocks of different leaders are unrelated, so a successor's can be behind. */
+        int readClock(int shard, int term) {
+            return 1 + Math.floorMod(hashFields(bounds.clockSeed, shard, term, 0, 0), MAX_CLOCK_SKEW);
+        }
+
+        /** Returns the reading of the leader's clock after an idle period. */
+        int readLaterClock(int shard, int term) {
+            return readClock(shard, term) + MAX_CLOCK_SKEW / 2;
+        }
+
+        int computeNextTimestamp(int shard, int term) {
+            boolean exceedsLog = term == 1 || isEnabled(Rule.TIMESTAMP_EXCEEDS_LOG);
+            return Math.max(
+                    readClock(shard, term), exceedsLog ? getLeader(shard, term).getTail().timestamps.last + 1 : 0);
+        }
+
+        void publishResolvedTimestamp(int shard, ShardState state) {
+            int timestamp = state.markOwner != 0 && isEnabled(Rule.TIMESTAMP_RESOLVED_BELOW_PENDING_VOTE)
+                    ? state.findVote(state.markOwner).timestamp - 1
+                    : state.timestamps.last;
+            if (timestamp <= resolvedTimestamps[shard]) return;
+            resolvedTimestamps = resolvedTimestamps.clone();
+            resolvedTimestamps[shard] = timestamp;
         }
 
         // Reader. A term is confirmed if its leader is current when the request arrives, which is the earliest time.
@@ -1200,6 +1298,8 @@ public class TransactionModel {
                     }
                     if (shard == 1 && bounds.hasPlainWrite && !isPlainWriteSubmitted && tail.markOwner == 0)
                         actions.add(new WritePlain(term));
+                    if (bounds.clockSeed != 0 && readLaterClock(shard, term) > tail.timestamps.last)
+                        actions.add(new AdvanceTimestamp(shard, term));
                 }
             }
             return actions;
@@ -1267,7 +1367,16 @@ public class TransactionModel {
                 case WritePlain(int term) -> {
                     ShardState tail = getLeader(1, term).getTail();
                     isPlainWriteSubmitted = true;
-                    appendEntry(1, term, tail.setItem(tail.value * 10 + PLAIN_WRITER, 0), new PlainWriteReply());
+                    int timestamp = computeNextTimestamp(1, term);
+                    ShardState state = tail.setItem(tail.value * 10 + PLAIN_WRITER, 0)
+                            .setTimestamps(tail.timestamps.advanceTo(timestamp).addWrite(timestamp));
+                    appendEntry(1, term, state, new PlainWriteReply());
+                }
+                case AdvanceTimestamp(int shard, int term) -> {
+                    ShardState tail = getLeader(shard, term).getTail();
+                    ShardState state = tail.setTimestamps(tail.timestamps.advanceTo(readLaterClock(shard, term)));
+                    appendEntry(shard, term, state);
+                    if (!isEnabled(Rule.TIMESTAMP_RESOLVED_IS_COMMITTED)) publishResolvedTimestamp(shard, state);
                 }
                 case StartRead(int shard, int term) -> {
                     ShardState tail = getLeader(shard, term).getTail();
@@ -1291,6 +1400,29 @@ public class TransactionModel {
                     throw new InvariantViolation(
                             "condition on a value that is not the committed one: shard=%d, %s, value=%d",
                             shard, vote, after.value);
+                }
+            }
+            if (after.value != before.value) checkCommitTimestamp(shard, before, after);
+            publishResolvedTimestamp(shard, after);
+        }
+
+        void checkCommitTimestamp(int shard, ShardState before, ShardState after) {
+            int timestamp = after.timestamps.writes.getLast();
+            if (before.value != 0 && timestamp <= before.timestamps.writes.getLast()) {
+                throw new InvariantViolation(
+                        "timestamps of an item do not rise: shard=%d, %s", shard, after.timestamps);
+            }
+            if (timestamp <= resolvedTimestamps[shard]) {
+                throw new InvariantViolation(
+                        "commit at timestamp=%d after resolvedTimestamp=%d: shard=%d",
+                        timestamp, resolvedTimestamps[shard], shard);
+            }
+            ShardState other = getCommittedState(3 - shard);
+            for (long history = other.value; history > 0; history /= 10) {
+                int otherTimestamp = other.timestamps.writes.get(getHistoryLength(history) - 1);
+                if (history % 10 == after.value % 10 && otherTimestamp != timestamp) {
+                    throw new InvariantViolation(
+                            "token=%d has timestamps=%d and %d", history % 10, timestamp, otherTimestamp);
                 }
             }
         }
@@ -1517,7 +1649,8 @@ public class TransactionModel {
                 ReaderMode.values()[random.nextInt(3)],
                 false,
                 random.nextInt(3) == 0,
-                random.nextInt(7));
+                random.nextInt(7),
+                seed);
         var state = new ModelState(bounds, rules);
         var trace = new ArrayList<Action>();
         long weightSeed = random.nextLong();
@@ -1560,7 +1693,10 @@ public class TransactionModel {
             default -> action.getClass().getName().hashCode();
         };
         int weight = 1 << (2 * Math.floorMod(mixHash(weightSeed, category), 4));
-        return action instanceof Failover || action instanceof ReleaseEarly || action instanceof Revoke
+        return action instanceof Failover
+                        || action instanceof ReleaseEarly
+                        || action instanceof Revoke
+                        || action instanceof AdvanceTimestamp
                 ? weight
                 : 6 * weight;
     }
