@@ -1,15 +1,16 @@
 #!/usr/bin/env bash
 # Creates the archive that UpgradeTest opens: a cluster that was killed under load, shortly after a checkpoint.
-# Usage: create-archive.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. format-1.tar.gz comes from commit 7f39cdd, and
-# format-2.tar.gz from 7756e9b.
+# Usage: create-archive.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. format-1.tar.gz comes from commit 7f39cdd,
+# format-2.tar.gz from 7756e9b, and format-3.tar.gz from f33c1e6.
 set -euo pipefail
 wold=$1 archive=$(readlink -f "$2") directory=$(mktemp -d)/cluster
 readonly base_port=18640 worker_count=12
 
+# Arguments: operation, body, further options of curl.
 send_request() {
   curl --silent --fail --max-time 5 --output /dev/null --aws-sigv4 "aws:amz:$region:dynamodb" --user "$credentials" \
     --header "X-Amz-Target: DynamoDB_20120810.$1" --header 'Content-Type: application/x-amz-json-1.0' \
-    --data "$2" "http://127.0.0.1:$base_port/"
+    --data "$2" "${@:3}" "http://127.0.0.1:$base_port/"
 }
 
 # Arguments: member, token, amount. UpgradeTest.createPurchase builds the same request.
@@ -29,6 +30,34 @@ run_worker() {
     send_purchase "$1" "$1-$sequence" 1 || return 0
     echo "$1 $1-$sequence" >>"$directory/committed.txt"
   done
+}
+
+# Sends a plain write that the ledger records under the call id $1.
+increment_counter() {
+  send_request UpdateItem '{"TableName":"counters","Key":{"id":{"S":"plain"}},"UpdateExpression":"ADD n :one","ExpressionAttributeValues":{":one":{"N":"1"}},"ReturnValues":"ALL_NEW"}' \
+    --header "amz-sdk-invocation-id: $1" --header 'amz-sdk-request: attempt=1; max=3'
+}
+
+# Fills the parts of the cluster map and of the ledger that earlier formats lack.
+add_format_3_state() {
+  local cluster=(--cluster "$directory/cluster.json")
+  for table in counters dropped; do
+    send_request CreateTable '{"TableName":"'$table'","BillingMode":"PAY_PER_REQUEST","KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
+      "AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}' --header "amz-sdk-invocation-id: create-$table"
+  done
+  send_request UpdateTable '{"TableName":"counters","DeletionProtectionEnabled":true,"ConflictMode":"PIPELINED"}'
+  send_request PutItem '{"TableName":"dropped","Item":{"id":{"S":"saved"}}}'
+  "$wold" backup "${cluster[@]}" --table dropped --output "${directory%/*}/backup"
+  send_request DeleteTable '{"TableName":"dropped"}' --header 'amz-sdk-invocation-id: delete-dropped'
+  "$wold" restore "${cluster[@]}" --input "${directory%/*}/backup" --table dropped:restored --skip-token-wait
+  "$wold" key add "${cluster[@]}" --rights read >"$directory/read-key.json"
+  "$wold" key add "${cluster[@]}" --rights all >"$directory/revoked-key.json"
+  "$wold" key revoke "${cluster[@]}" "$(grep -o 'WOLD[0-9A-F]\{16\}' "$directory/revoked-key.json")"
+  send_request CancelTransaction '{"ClientRequestToken":"revoked"}'
+  increment_counter in-store
+  "$wold" cluster add-node --dir "$directory" --site c
+  "$wold" cluster remove-node --dir "$directory" c1
+  rm -r "$directory/c1"
 }
 
 read_setting() {
@@ -54,6 +83,8 @@ send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"all-types"},"nu
 send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"deleted"}}}'
 send_purchase late-member declined 1 && exit 1
 send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"late-member"},"balance":{"N":"1000"}}}'
+data_format=$("$wold" --version | sed -n 's/.*data format \([0-9]*\).*/\1/p' || true)
+((data_format < 3)) || add_format_3_state
 
 # The first checkpoint comes 60 s after the start. The load spans it, so that both the store and the log hold pending votes.
 sleep $((58 - SECONDS))
@@ -64,8 +95,9 @@ done
 for node in a0 b0 c0; do
   until [[ $(find "$directory/$node" \( -path '*/store/*.sst' -o -name 'manifest-*' \) -newer "$directory/load-started") ]]; do sleep 0.2; done
 done
+((data_format < 3)) || increment_counter in-log
 send_request DeleteItem '{"TableName":"accounts","Key":{"id":{"S":"deleted"}}}'
 "$wold" cluster stop --dir "$directory"
 wait
 tar --create --gzip --file "$archive" --directory "$directory" --owner=0 --group=0 \
-  --exclude=load-started --exclude=node.log --exclude='*.pid' --exclude='LOG*' --exclude='OPTIONS-*' .
+  --exclude=load-started --exclude=startup-reserve --exclude=node.log --exclude='*.pid' --exclude='LOG*' --exclude='OPTIONS-*' .

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Creates the archive that BackupRestoreTest restores: a backup by two workers, taken during an incomplete restore.
-# Usage: create-backup.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. backup-1.tar.gz comes from commit 7756e9b.
+# Usage: create-backup.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. backup-1.tar.gz comes from commit 7756e9b, and
+# backup-2.tar.gz from f33c1e6.
 set -euo pipefail
 wold=$1 archive=$(readlink -f "$2") directory=$(mktemp -d)
 readonly base_port=14900

@@ -1,5 +1,10 @@
 package wold.api;
 
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
+import wold.routing.NodeEntry;
+import tools.jackson.databind.json.JsonMapper;
+import software.amazon.awssdk.auth.signer.Aws4Signer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static software.amazon.awssdk.services.dynamodb.model.AttributeValue.fromN;
@@ -61,7 +66,7 @@ class UpgradeTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void keepsItemsTokensAndPendingTransactions(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
@@ -71,7 +76,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void upgradesRestoredCopiesOnlyAfterARollback(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
@@ -98,12 +103,11 @@ class UpgradeTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2})
-    void refusesANodeThatWasAddedBeforeARollback(int dataFormat) throws Exception {
+    @Test
+    void refusesANodeThatWasAddedBeforeARollback() throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
-            extractArchive(dataFormat);
+            extractArchive(3);
             runShell("mkdir copies && cp -r --parents ?0/data copies");
             try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
                     DynamoDbClient client = createClient(cluster.getClusterFile())) {
@@ -164,6 +168,68 @@ class UpgradeTest {
                 }
             }
         }
+    }
+
+    @Test
+    void keepsThePlainWriteRecordsRevocationsAndMapOfFormat3() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive(3);
+            // The second start reads the map that this release has written.
+            for (int startCount = 0; startCount < 2; startCount++) {
+                try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
+                        AdminClient admin = new AdminClient(cluster.getClusterFile());
+                        DynamoDbClient client = createClient(cluster.getClusterFile())) {
+                    assertThat(resendIncrement(client, "in-store")).isEqualTo(fromN("1"));
+                    assertThat(resendIncrement(client, "in-log")).isEqualTo(fromN("2"));
+                    assertThat(client.scanPaginator(scan -> scan.tableName("counters").consistentRead(true)).items())
+                            .containsExactly(Map.of("id", fromS("plain"), "n", fromN("2")));
+                    assertThatThrownBy(() -> client.transactWriteItems(createPurchase("member-0", "revoked", 1)))
+                            .isInstanceOf(DynamoDbException.class);
+                    assertThat(readEventsAndCheckBalances(client)).doesNotContain("member-0 revoked");
+                    assertThat(admin.callCluster("DescribeTransaction", Map.of("ClientRequestToken", "revoked"))
+                                    .path("Revoked").asBoolean())
+                            .isTrue();
+                    assertMapOfFormat3(admin, client);
+                    admin.callCluster("CreateAccessKey", Map.of());
+                }
+            }
+        }
+    }
+
+    private void assertMapOfFormat3(AdminClient admin, DynamoDbClient client) {
+        assertThat(client.listTables().tableNames()).containsExactly("accounts", "counters", "events", "restored");
+        assertThat(client.scanPaginator(scan -> scan.tableName("restored").consistentRead(true)).items())
+                .containsExactly(Map.of("id", fromS("saved")));
+        assertThat(admin.callCluster("DescribeTable", Map.of("TableName", "restored")).toString())
+                .contains("RestoreSummary");
+        assertThat(admin.callCluster("DescribeTable", Map.of("TableName", "counters")).toString())
+                .contains("\"ConflictMode\":\"PIPELINED\"", "\"DeletionProtectionEnabled\":true");
+        assertThat(admin.callCluster("ListAccessKeys", Map.of()).toString())
+                .contains(readKeyId("read-key.json"), "\"ReadOnly\":true")
+                .doesNotContain(readKeyId("revoked-key.json"));
+        assertThat(ClusterStatus.fetchStatus(admin).placement().nodes())
+                .filteredOn(node -> node.state() == NodeEntry.State.REMOVED)
+                .extracting(node -> node.name())
+                .containsExactly("c1");
+    }
+
+    private String readKeyId(String fileName) {
+        return JsonMapper.shared().readTree(directory.resolve(fileName)).required("AccessKeyId").asString();
+    }
+
+    /** Returns the counter's value in the response to a retry of the call {@code callId}. */
+    @SuppressWarnings("deprecation") // Only a signer runs after the SDK has set these headers.
+    private static AttributeValue resendIncrement(DynamoDbClient client, String callId) {
+        return client.updateItem(update -> update.tableName("counters")
+                        .key(Map.of("id", fromS("plain")))
+                        .updateExpression("ADD n :one")
+                        .expressionAttributeValues(Map.of(":one", fromN("1")))
+                        .returnValues("ALL_NEW")
+                        .overrideConfiguration(override -> override.signer((request, attributes) -> Aws4Signer.create().sign(
+ request.toBuilder().putHeader("amz-sdk-invocation-id", callId).putHeader("amz-sdk-request", "attempt=2; max=3").build(), attributes))))
+                .attributes()
+                .get("n");
     }
 
     private void rollBackCluster() {

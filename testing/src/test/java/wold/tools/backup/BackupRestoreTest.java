@@ -1,5 +1,7 @@
 package wold.tools.backup;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -212,23 +214,26 @@ class BackupRestoreTest extends BackupTestBase {
                 .contains("another item with key");
     }
 
-    @Test
-    void restoresABackupOfThePreviousReleaseExceptItsIncompleteTable() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void restoresABackupOfAnEarlierReleaseExceptItsIncompleteTable(int archiveNumber) throws Exception {
+String tableName = "released" + archiveNumber;
         assertThat(new ProcessBuilder(
-                                "tar", "-xzf", "src/test/resources/upgrade/backup-1.tar.gz", "-C", directory.toString())
+                                "tar", "-xzf", "src/test/resources/upgrade/backup-" + archiveNumber + ".tar.gz", "-C", directory.toString())
                         .start()
                         .waitFor())
                 .isZero();
-        runRestore(directory, "--table released --skip-token-wait").requireSuccess();
-        assertThat(scanTable("released"))
+        runRestore(directory, "--table released:" + tableName + " --skip-token-wait").requireSuccess();
+        assertThat(scanTable(tableName))
                 .containsExactlyInAnyOrderElementsOf(createItems(200).stream()
                         .map(JsonFiles.MAPPER::readTree)
                         .toList());
-        assertThat(TableSchema.fetchSchema(new ClusterClient(client), "released")
+        assertThat(TableSchema.fetchSchema(new ClusterClient(client), tableName)
                         .orElseThrow())
                 .extracting(TableSchema::conflictMode, TableSchema::timeToLiveAttribute, TableSchema::deletionProtected)
                 .containsExactly("PIPELINED", "expiry", true);
+        // Release 0.3.0 omits such a table from its backups.
         assertThat(runRestore(directory, "--table partial:partial_copy").requireFailure())
-                .contains("incompletely restored");
+                .contains(archiveNumber == 1 ? "incompletely restored" : "has no table");
     }
 }
