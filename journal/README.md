@@ -40,6 +40,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 ## Replication and failures
 
 - [raft-core](raft-core.md): Our own Raft core for all shards of a node.
+- [upgrade-rollback](upgrade-rollback.md): A rollback assigns a new cluster id, which replaces the inference of rollbacks.
 - [catch-up](catch-up.md): Log entries for an absent replica spill to a ring file.
 - [lost-disks](lost-disks.md): A quorum of empty or old disks cannot elect a leader.
 - [failure-detection](failure-detection.md): One failure detector, whose timeout falls again after a stall.
@@ -301,7 +302,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H91](bugs/h91-stalled-response-body.md): The Java client exceeded its deadline with `UrlConnectionHttpClient`.
 - [H92](bugs/h92-base-port-after-removal.md): `deploy` shifted the base port after a removal.
 - [H93](bugs/h93-concurrent-recoveries.md): Two concurrent recoveries blocked each other.
-- [H94](bugs/h94-copy-refuses-added-nodes.md): A copy from before the upgrade refuses the nodes that were added since (open).
+- [H94](bugs/h94-copy-refuses-added-nodes.md): A copy from before the upgrade refuses the nodes that were added since.
 
 ### Tests
 

@@ -1,5 +1,7 @@
 # H17: a rollback, or the upgrade after it, served no shard
 
+**Fixed in 0.4.0** by [a new cluster id for each rollback](../upgrade-rollback.md). The mechanisms, tests and open cases below are those of 0.3.0.
+
 **Found by** model testers of the operator's tools (`operator/upgrade_after_rollback`, `operator/rollback_serves_no_shard`).
 
 **Symptom.** After a return to copies of the data directories, 0.2.0 or the next upgrade reported that most replicas have empty or old disks.

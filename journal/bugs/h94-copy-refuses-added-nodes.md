@@ -1,4 +1,6 @@
-# H94: a copy from before the upgrade refuses the nodes that were added since (open)
+# H94: a copy from before the upgrade refuses the nodes that were added since
+
+**Fixed in 0.4.0** by [a new cluster id for each rollback](../upgrade-rollback.md). The mechanisms, tests and open cases below are those of 0.3.0.
 
 **Found by** the model tester of the fix for L70 (`recover_refuses_replacement_node`, `old_copy_never_rejoins`).
 

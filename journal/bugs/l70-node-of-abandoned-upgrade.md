@@ -1,5 +1,7 @@
 # L70: a node that was added before a rollback brought the abandoned map back
 
+**Fixed in 0.4.0** by [a new cluster id for each rollback](../upgrade-rollback.md). The mechanisms, tests and open cases below are those of 0.3.0.
+
 **Found by** a model tester of the operator's tools (`added_node_returns_after_rollback`).
 
 **Symptom.** The cluster upgraded, added a node, rolled back, created a table and upgraded again with every node. The table and its 100 confirmed items

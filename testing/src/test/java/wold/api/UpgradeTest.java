@@ -1,10 +1,5 @@
 package wold.api;
 
-import org.junit.jupiter.api.Test;
-import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
-import wold.routing.NodeEntry;
-import tools.jackson.databind.json.JsonMapper;
-import software.amazon.awssdk.auth.signer.Aws4Signer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static software.amazon.awssdk.services.dynamodb.model.AttributeValue.fromN;
@@ -27,22 +22,27 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.auth.signer.Aws4Signer;
 import software.amazon.awssdk.core.SdkBytes;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
+import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
 import software.amazon.awssdk.services.dynamodb.model.IdempotentParameterMismatchException;
 import software.amazon.awssdk.services.dynamodb.model.InternalServerErrorException;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
 import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
 import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
+import tools.jackson.databind.json.JsonMapper;
+import wold.routing.NodeEntry;
 import wold.tools.Main;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
@@ -182,13 +182,16 @@ class UpgradeTest {
                         DynamoDbClient client = createClient(cluster.getClusterFile())) {
                     assertThat(resendIncrement(client, "in-store")).isEqualTo(fromN("1"));
                     assertThat(resendIncrement(client, "in-log")).isEqualTo(fromN("2"));
-                    assertThat(client.scanPaginator(scan -> scan.tableName("counters").consistentRead(true)).items())
+                    assertThat(client.scanPaginator(
+                                            scan -> scan.tableName("counters").consistentRead(true))
+                                    .items())
                             .containsExactly(Map.of("id", fromS("plain"), "n", fromN("2")));
                     assertThatThrownBy(() -> client.transactWriteItems(createPurchase("member-0", "revoked", 1)))
                             .isInstanceOf(DynamoDbException.class);
                     assertThat(readEventsAndCheckBalances(client)).doesNotContain("member-0 revoked");
                     assertThat(admin.callCluster("DescribeTransaction", Map.of("ClientRequestToken", "revoked"))
-                                    .path("Revoked").asBoolean())
+                                    .path("Revoked")
+                                    .asBoolean())
                             .isTrue();
                     assertMapOfFormat3(admin, client);
                     admin.callCluster("CreateAccessKey", Map.of());
@@ -199,11 +202,14 @@ class UpgradeTest {
 
     private void assertMapOfFormat3(AdminClient admin, DynamoDbClient client) {
         assertThat(client.listTables().tableNames()).containsExactly("accounts", "counters", "events", "restored");
-        assertThat(client.scanPaginator(scan -> scan.tableName("restored").consistentRead(true)).items())
+        assertThat(client.scanPaginator(scan -> scan.tableName("restored").consistentRead(true))
+                        .items())
                 .containsExactly(Map.of("id", fromS("saved")));
-        assertThat(admin.callCluster("DescribeTable", Map.of("TableName", "restored")).toString())
+        assertThat(admin.callCluster("DescribeTable", Map.of("TableName", "restored"))
+                        .toString())
                 .contains("RestoreSummary");
-        assertThat(admin.callCluster("DescribeTable", Map.of("TableName", "counters")).toString())
+        assertThat(admin.callCluster("DescribeTable", Map.of("TableName", "counters"))
+                        .toString())
                 .contains("\"ConflictMode\":\"PIPELINED\"", "\"DeletionProtectionEnabled\":true");
         assertThat(admin.callCluster("ListAccessKeys", Map.of()).toString())
                 .contains(readKeyId("read-key.json"), "\"ReadOnly\":true")
@@ -215,7 +221,10 @@ class UpgradeTest {
     }
 
     private String readKeyId(String fileName) {
-        return JsonMapper.shared().readTree(directory.resolve(fileName)).required("AccessKeyId").asString();
+        return JsonMapper.shared()
+                .readTree(directory.resolve(fileName))
+                .required("AccessKeyId")
+                .asString();
     }
 
     /** Returns the counter's value in the response to a retry of the call {@code callId}. */
@@ -226,8 +235,13 @@ class UpgradeTest {
                         .updateExpression("ADD n :one")
                         .expressionAttributeValues(Map.of(":one", fromN("1")))
                         .returnValues("ALL_NEW")
-                        .overrideConfiguration(override -> override.signer((request, attributes) -> Aws4Signer.create().sign(
- request.toBuilder().putHeader("amz-sdk-invocation-id", callId).putHeader("amz-sdk-request", "attempt=2; max=3").build(), attributes))))
+                        .overrideConfiguration(override -> override.signer((request, attributes) -> Aws4Signer.create()
+                                .sign(
+                                        request.toBuilder()
+                                                .putHeader("amz-sdk-invocation-id", callId)
+                                                .putHeader("amz-sdk-request", "attempt=2; max=3")
+                                                .build(),
+                                        attributes))))
                 .attributes()
                 .get("n");
     }

@@ -1,7 +1,5 @@
 package wold.tools.backup;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +17,8 @@ import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.api.SmallCluster;
 import wold.tools.cluster.LocalCluster;
@@ -217,19 +217,23 @@ class BackupRestoreTest extends BackupTestBase {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void restoresABackupOfAnEarlierReleaseExceptItsIncompleteTable(int archiveNumber) throws Exception {
-String tableName = "released" + archiveNumber;
+        String tableName = "released" + archiveNumber;
         assertThat(new ProcessBuilder(
-                                "tar", "-xzf", "src/test/resources/upgrade/backup-" + archiveNumber + ".tar.gz", "-C", directory.toString())
+                                "tar",
+                                "-xzf",
+                                "src/test/resources/upgrade/backup-" + archiveNumber + ".tar.gz",
+                                "-C",
+                                directory.toString())
                         .start()
                         .waitFor())
                 .isZero();
-        runRestore(directory, "--table released:" + tableName + " --skip-token-wait").requireSuccess();
+        runRestore(directory, "--table released:" + tableName + " --skip-token-wait")
+                .requireSuccess();
         assertThat(scanTable(tableName))
                 .containsExactlyInAnyOrderElementsOf(createItems(200).stream()
                         .map(JsonFiles.MAPPER::readTree)
                         .toList());
-        assertThat(TableSchema.fetchSchema(new ClusterClient(client), tableName)
-                        .orElseThrow())
+        assertThat(TableSchema.fetchSchema(new ClusterClient(client), tableName).orElseThrow())
                 .extracting(TableSchema::conflictMode, TableSchema::timeToLiveAttribute, TableSchema::deletionProtected)
                 .containsExactly("PIPELINED", "expiry", true);
         // Release 0.3.0 omits such a table from its backups.
