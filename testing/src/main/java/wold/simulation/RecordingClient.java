@@ -85,7 +85,7 @@ public final class RecordingClient {
             RecordedOutcome outcome =
                     !write.isPlain() && result instanceof Result.Cancelled cancelled && cancelled.hasDeletedTable()
                             ? new RecordedOutcome.Abandoned(convertReasons(cancelled))
-                            : convertWriteResult(start, result);
+                            : convertWriteResult(start, result, !write.isPlain());
             events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
             if (outcome.isFinal()) {
                 checkMajority(loop, firstUseNanos, request);
@@ -127,7 +127,7 @@ public final class RecordingClient {
                 call,
                 callback,
                 (start, result) -> events.add(new Event.Lookup(
-                        start, scheduler.getNanos(), token, revoking, convertWriteResult(start, result))));
+                        start, scheduler.getNanos(), token, revoking, convertWriteResult(start, result, false))));
     }
 
     public void readItems(SimulatedLoop loop, List<String> keys, boolean allowSubset, Consumer<Result> callback) {
@@ -223,10 +223,13 @@ public final class RecordingClient {
         });
     }
 
-    /** A refusal is not recorded, so it cannot stop a second copy of the same message. TCP delivers none. */
-    private RecordedOutcome convertWriteResult(long startNanos, Result result) {
+    /**
+     * A refusal is not recorded, so it cannot stop a second copy of the same message. TCP delivers none. Only for a
+     * transaction can {@code TABLE_DELETED} answer the replay of a commit.
+     */
+    private RecordedOutcome convertWriteResult(long startNanos, Result result, boolean isTransaction) {
         return result instanceof Result.Refused refused
-                        && (refused.cause() == Result.Cause.TABLE_DELETED
+                        && ((isTransaction && refused.cause() == Result.Cause.TABLE_DELETED)
                                 || cluster.network.lastDuplicationNanos >= startNanos)
                 ? Status.UNKNOWN
                 : convertResult(result);
