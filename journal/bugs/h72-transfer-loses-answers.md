@@ -23,5 +23,10 @@ Its script, `slow_leader_aborts_transfer`, passes, though with 64 answers of sta
 `returnsLeadershipAtTheFirstAttemptFromALeaderWithASlowDisk` fails in two of its three cases without this change. `transfersFromALeaderWithASlowDisk` passes either way:
 a shutdown repeats an aborted transfer at once, and a simulated sync covers every write until its end, so the wait is often shorter than the sync.
 
-**Still open.** `answersEveryWriteWithoutAnIdIfTheTargetSyncsSlowly` is expected to fail: with syncs of 230 ms, 60 of 1,000 writes have an unknown outcome. Its control passes with syncs of up to 95 ms.
-The leader could withhold the order until its written entries have committed. That was not built, because it changes the same deadlines that caused the three regressions.
+**The remaining case.** With syncs of 230 ms on the target, 60 of 1,000 writes had an unknown outcome, because its wait ended after 100 ms. That limit existed only because the
+leader's deadline ran during the wait. The deadline now starts when the target has acknowledged the last entry, and the limit is deleted.
+`answersEveryWriteWithoutAnIdIfTheTargetSyncsSlowly` failed before. A first version allowed for one further sync of the target, and aborted at 350 ms, when the vote queued behind another record.
+
+Withholding the order until the entries have committed was rejected on paper: it adds a round trip to every transfer.
+
+**Cost.** A target whose disk stops during a transfer freezes the log for 2 s, until it no longer counts as caught up.

@@ -35,15 +35,10 @@ public final class Election {
     /** The stagger intervals by which a voter that is not starved precedes a starved one. */
     private static final int LOW_PRIORITY_STAGGER_COUNT = 2;
 
-    /** Half of the retry intervals that a leader allows for a transfer. */
-    private static final int SYNC_WAIT_RETRY_COUNT = 4;
-
     private final RaftLoop loop;
     private final RaftGroup group;
     private @Nullable Map<Integer, Ballot> preVotes;
     private @Nullable Map<Integer, Ballot> votes;
-    private RaftMessage.@Nullable TimeoutNow lastOrder;
-    private long syncDeadlineNanos;
     private long campaignNanos;
     private long lowPriorityUntilNanos;
     private long requestNanos;
@@ -113,19 +108,12 @@ public final class Election {
         }
     }
 
-    /**
-     * Waits for a repeated order until the entries are acknowledged, so that the old leader can still report their commit.
-     * On a slow disk the wait ends earlier, before the leader aborts the transfer.
-     */
+    /** Waits for a repeated order until the entries are acknowledged, so that the old leader can still report their commit. */
     public void handleTimeoutNow(RaftMessage.TimeoutNow order) {
-        if (order.term() != group.getTerm() || group.follower.getMatchIndex() < order.lastIndex() || !canCampaign()) {
-            return;
-        }
-        if (!order.equals(lastOrder)) {
-            lastOrder = order;
-            syncDeadlineNanos = loop.nowNanos + SYNC_WAIT_RETRY_COUNT * loop.settings.retryNanos();
-        }
-        if (group.storage.isSynced() || loop.nowNanos >= syncDeadlineNanos) {
+        if (order.term() == group.getTerm()
+                && group.follower.getMatchIndex() >= order.lastIndex()
+                && group.storage.isSynced()
+                && canCampaign()) {
             startElection();
         }
     }

@@ -18,7 +18,7 @@ public final class LeaderTransfer {
     private boolean isLogFrozen;
     private long phaseDeadlineNanos;
     private long freezeNanos;
-    private boolean hasSentOrder;
+    private boolean isTargetReady;
     private long timeoutNowNanos;
     private long nextAttemptNanos;
 
@@ -55,17 +55,17 @@ public final class LeaderTransfer {
             leader.writeEntries();
             isLogFrozen = true;
             freezeNanos = loop.nowNanos;
-            hasSentOrder = false;
-            // The order waits for this node's sync.
+            isTargetReady = false;
+            // The campaign waits for the syncs of the last entries.
             phaseDeadlineNanos = loop.nowNanos + loop.settings.electionTimeoutNanos();
         }
         if (leader.getUnsyncedBatch() == 0 && loop.nowNanos >= timeoutNowNanos) {
-            if (!hasSentOrder) {
-                // An abort while the target campaigns leaves the shard without a leader, so the deadline allows for its
-                // sync.
-                hasSentOrder = true;
+            if (!isTargetReady && member.getMatchIndex() >= leader.getWrittenIndex()) {
+                // An abort while the target campaigns leaves the shard without a leader. The deadline allows for
+                // the sync of its vote, and for another that is running.
+                isTargetReady = true;
                 phaseDeadlineNanos =
-                        loop.nowNanos + 2 * member.peer.getReplyTimeoutNanos() + (loop.nowNanos - freezeNanos);
+                        loop.nowNanos + 2 * (member.peer.getReplyTimeoutNanos() + loop.nowNanos - freezeNanos);
             }
             loop.reachFaultPoint("raft.beforeLeaderTransfer");
             timeoutNowNanos = loop.nowNanos + loop.settings.retryNanos();

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.history.Condition;
 import wold.history.Mutation;
 import wold.simulation.Scenario;
@@ -34,10 +33,6 @@ class PlannedTransferTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "H72: the target campaigns before its sync ends, so the old leader never learns of the last commits",
-            withExceptions = AssertionError.class)
     void answersEveryWriteWithoutAnIdIfTheTargetSyncsSlowly() {
         assertNoOutcomeIsUnknown(230, 250, 270, 290, 310, 330, 350, 370);
     }
