@@ -2,7 +2,6 @@ package wold.item;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -18,10 +17,6 @@ import wold.runtime.KeyRange;
 public final class KeySchema {
     private static final int MAX_PARTITION_KEY_BYTES = 2048;
     private static final int MAX_SORT_KEY_BYTES = 1024;
-
-    /** The limits of the types into which SDKs decode a number: int, double, long, 38 digits and any. */
-    private static final List<String> NUMBER_LIMITS =
-            List.of("2147483647", "9007199254740991", "9223372036854775807", "9".repeat(38), "9".repeat(38) + "E+88");
 
     /** Determines where stored items are, so it can never change. */
     private static final Hasher64 PARTITION_HASHER = Hashing.xxh3_64();
@@ -98,31 +93,6 @@ public final class KeySchema {
         writer.writeValue(partitionKey.name()).writeValue(getItemKeyValue(map, partitionKey));
         if (sortKey != null) {
             writer.writeValue(sortKey.name()).writeValue(getItemKeyValue(map, sortKey));
-        }
-        return writer.endContainer().toByteArray();
-    }
-
-    /** Returns a map of the highest key attributes in the partition of {@code item}, within its type's range for a number. */
-    public byte[] createLastKeyOfPartition(byte[] item) {
-        if (sortKey == null) {
-            return extractKeyAttributes(item);
-        }
-        ItemWriter writer = new ItemWriter(2 * MAX_SORT_KEY_BYTES).beginContainer(ValueType.M);
-        writer.writeValue(partitionKey.name())
-                .writeValue(getItemKeyValue(Value.wrap(item), partitionKey))
-                .writeValue(sortKey.name());
-        if (sortKey.type() == ValueType.N) {
-            BigDecimal number = getItemKeyValue(Value.wrap(item), sortKey).getDecimal();
-            writer.writeNumber(NUMBER_LIMITS.stream()
-                    .filter(limit -> new BigDecimal(limit).compareTo(number) >= 0)
-                    .findFirst()
-                    .orElseThrow());
-        } else if (sortKey.type() == ValueType.S) {
-            writer.writeString(Character.toString(Character.MAX_CODE_POINT).repeat(MAX_SORT_KEY_BYTES / 4));
-        } else {
-            byte[] bytes = new byte[MAX_SORT_KEY_BYTES];
-            Arrays.fill(bytes, (byte) 0xFF);
-            writer.writeBinary(bytes, 0, bytes.length);
         }
         return writer.endContainer().toByteArray();
     }

@@ -230,6 +230,8 @@ class Http1Test {
         server.runOnLoop(() -> server.fixture.database.holding = true);
         send(formatRequest("Scan", SCAN) + "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{");
         server.waitUntil(() -> server.gateway.getStatistics().inFlightCount() == 1);
+        // A reset, because a FIN alone can come from a client that is still reading.
+        socket.setSoLinger(true, 0);
         socket.close();
         server.waitUntil(() -> server.gateway.getStatistics().connectionCount() == 0);
         server.releaseAnswers(1);

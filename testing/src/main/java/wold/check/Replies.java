@@ -122,15 +122,7 @@ final class Replies {
         String lastKey = findLastEvaluatedKey(body);
         var states = new LinkedHashMap<String, ItemState>();
         int itemIndex = 0;
-        boolean hasReachedLastPartition = false;
         for (String key : orderedKeys) {
-            // LastEvaluatedKey can be the end of a partition, which is no item's key.
-            boolean isInLastPartition =
-                    lastKey != null && KeySpace.getPartition(key).equals(KeySpace.getPartition(lastKey));
-            if (hasReachedLastPartition && !isInLastPartition) {
-                break;
-            }
-            hasReachedLastPartition = isInLastPartition;
             boolean isReturned = itemIndex < items.size() && key.equals(decodeKey(items.get(itemIndex)));
             states.put(key, isReturned ? decodeItem(items.get(itemIndex++)) : ItemState.ABSENT);
             if (key.equals(lastKey)) {

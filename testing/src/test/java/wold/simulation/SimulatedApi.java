@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.selectSite;
 
+import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
@@ -77,7 +78,7 @@ public final class SimulatedApi {
     public CompletableFuture<JsonNode> startRequest(String operation, String singleQuotedBody, long delayMillis) {
         var result = new CompletableFuture<JsonNode>();
         Consumer<Response> callback =
-                response -> result.complete(JsonMapper.shared().readTree(response.body()));
+                response -> result.complete(JsonMapper.shared().readTree(readBody(response)));
         byte[] body = singleQuotedBody.replace('\'', '"').getBytes(UTF_8);
         cluster.connectClient(0, selectSite(SITE_A), loop -> {
             NodeLoop node = (fixedLoop == null ? loop : fixedLoop).getNodeLoop();
@@ -93,6 +94,15 @@ public final class SimulatedApi {
                             new Request(body, arrivalMillis, invocationId, firstAttemptNonce, resendContext, callback));
         });
         return result;
+    }
+
+    private static byte[] readBody(Response response) {
+        var body = new ByteArrayOutputStream();
+        body.writeBytes(response.body());
+        if (response.streamedBody() != null) {
+            response.streamedBody().chunks().forEach(body::writeBytes);
+        }
+        return body.toByteArray();
     }
 
     /** Returns an empty string for a success. */

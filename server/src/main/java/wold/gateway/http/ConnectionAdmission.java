@@ -66,7 +66,7 @@ final class ConnectionAdmission {
             PendingStart pending = pendingStarts.removeLast();
             if (pending.connection.getChannel().isOpen()) {
                 pending.start.run();
-                pending.connection.getChannel().config().setAutoRead(true);
+                pending.connection.startReading();
                 startedCount += pending.weight;
             }
         }

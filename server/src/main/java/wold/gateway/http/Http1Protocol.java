@@ -247,6 +247,14 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
     }
 
     @Override
+    public void endInput() {
+        if (receiving != null) {
+            receiving.fail(Failure.MALFORMED, "invalid HTTP request: the input ended before the end of the body");
+        }
+        receiveStartNanos = NEVER;
+    }
+
+    @Override
     public void closeIfIdle() {
         if (!hasOpenRequests()) {
             connection.getChannel().close();
@@ -332,6 +340,12 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
             if (!connection.isInputDeferred()) {
                 super.channelReadComplete(context);
             }
+        }
+
+        /** At the end of the input, the superclass would discard deferred requests. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            context.fireUserEventTriggered(event);
         }
 
         private void beginRequest(ByteBuf input) {

@@ -94,6 +94,12 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
         }
     }
 
+    /** At the end of the input, the superclass would discard deferred requests. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        context.fireUserEventTriggered(event);
+    }
+
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         reader.close();
@@ -143,6 +149,11 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     @Override
     public void expireRequests(long cutoffNanos) {
         streams.expireStreams(cutoffNanos);
+    }
+
+    @Override
+    public void endInput() {
+        streams.closeIncompleteStreams();
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
@@ -39,6 +40,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean isShutdownAnnounced;
     private boolean isRestrictedToOnePage;
     private boolean isInputDeferred;
+    private boolean isStarted;
+    /** Whether the client has shut down its output. It may still be reading. */
+    private boolean inputEnded;
+
+    /** Netty reads the input of a client that has shut down its output even before {@link #startReading}. */
+    private @Nullable ByteBuf earlyInput;
 
     /** The stamp of the input that the decoder holds, or {@link Long#MAX_VALUE} if none was deferred. */
     private long deferredArrivalMillis = Long.MAX_VALUE;
@@ -69,6 +76,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     Channel getChannel() {
         return channel;
+    }
+
+    /** Passes the input to the decoders, which must be in the pipeline. */
+    void startReading() {
+        isStarted = true;
+        ByteBuf input = earlyInput;
+        if (input != null) {
+            earlyInput = null;
+            setInputBytes(0);
+            channel.pipeline().fireChannelRead(input).fireChannelReadComplete();
+        }
+        updateBackpressure();
+        flushIfInputEnded();
     }
 
     boolean hasProtocol() {
@@ -137,6 +157,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (!isInputDeferred) {
             deferredArrivalMillis = Long.MAX_VALUE;
             updateBackpressure();
+            flushIfInputEnded();
         }
     }
 
@@ -195,6 +216,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             protocol.flush();
         }
         updateBackpressure();
+        if (inputEnded && isStarted && !isInputDeferred) {
+            closeIfAnswered();
+        }
+    }
+
+    private void flushIfInputEnded() {
+        if (inputEnded) {
+            scheduleFlush();
+        }
+    }
+
+    /** No input is unread, so the kernel still delivers its output after the close. */
+    private void closeIfAnswered() {
+        if (protocol == null) {
+            close();
+            return;
+        }
+        protocol.endInput();
+        if (!flushScheduled && unsentBytes == 0 && !protocol.hasOpenRequests()) {
+            channel.close();
+        }
     }
 
     /** Charges or releases bytes of an incomplete request or an unsent response. */
@@ -252,7 +294,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             unsentBytes -= byteCount;
             addTransferBytes(-byteCount);
             progressNanos = server.getNanos();
-            if (flushesAfterWrite) {
+            if (flushesAfterWrite || inputEnded) {
                 flushesAfterWrite = false;
                 // A later iteration continues, so that a fast client cannot occupy the loop.
                 channel.eventLoop().execute(this::scheduleFlush);
@@ -272,6 +314,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Stops reading while the client does not take its responses or has too many requests open. */
     void updateBackpressure() {
         boolean readable = !isInputDeferred
+                && !inputEnded
                 && (outputEnded || (channel.isWritable() && (protocol == null || protocol.canReceive())));
         if (channel.config().isAutoRead() != readable) {
             channel.config().setAutoRead(readable);
@@ -317,6 +360,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     void closeAndRelease() {
         close();
         releaseBuffers();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        if (earlyInput == null) {
+            earlyInput = Unpooled.buffer();
+        }
+        setInputBytes(earlyInput.writeBytes(input).capacity());
+        input.release();
+        server.evictConnectionsIfFull();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            scheduleFlush();
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package wold.gateway.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -94,6 +95,7 @@ public final class HttpServer {
                 }
                 connections.add(connection);
                 channel.config().setRecvByteBufAllocator(receiveBuffer);
+                channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
                 channel.pipeline().addLast(connection);
                 connectionAdmission.queueConnection(connection, sslContext != null, () -> {
                     channel.pipeline().addFirst(new ProtocolDetector(connection));

@@ -11,6 +11,9 @@ interface Protocol {
     /** Refuses each request that started before {@code cutoffNanos} and is still incomplete. */
     void expireRequests(long cutoffNanos);
 
+    /** Ends each incomplete request, because no further input will arrive. Idempotent. */
+    void endInput();
+
     /** Closes the connection unless a request is being received or awaits its response. */
     void closeIfIdle();
 

@@ -19,13 +19,13 @@ import wold.transaction.protocol.Request;
  * missing, because it was written, expired or evicted, fails its second pass.
  *
  * <p>A last agent's installs would fail every round of a read, so final Prepares wait here for its second pass. So do
- * plain writes, once a read of keys has failed several rounds.
+ * plain writes, once a read has failed several rounds, and all Prepares, for a page that would otherwise starve.
  */
 public final class CollectedReads {
     private static final int MAX_READ_COUNT = 1024;
 
     public static final class CollectedRead {
-        public final Request.Selection selection;
+        public Request.Selection selection;
         /** The write marks that the first pass returned. The reader learns their outcomes from their coordinators. */
         public final List<Mark> returnedMarks;
 
@@ -104,6 +104,15 @@ public final class CollectedReads {
         return position.index() <= highestEvictedIndex;
     }
 
+    /** Limits a first pass to the keys on which its result depends, so that writes of other keys do not fail it. */
+    public void narrowRead(long readId, Position position, Request.Range coveredRange) {
+        for (CollectedRead read : reads) {
+            if (read.readId == readId && read.position.equals(position)) {
+                read.selection = coveredRange;
+            }
+        }
+    }
+
     public void removeRead(long readId) {
         reads.removeIf(read -> read.readId == readId);
     }
@@ -131,7 +140,10 @@ public final class CollectedReads {
                 return true;
             }
         }
-        return false;
+        return !reads.isEmpty()
+                && expectsSecondPass(read -> read.omitsReports
+                        && read.selection instanceof Request.Range
+                        && writesSelection(prepare, read.selection));
     }
 
     void postponeForPage(Message.Prepare prepare, Runnable resume) {
@@ -233,6 +245,7 @@ public final class CollectedReads {
     public void resumeWrites(long dueMillis) {
         resumeQueue(postponedPrepares, dueMillis);
         resumeQueue(postponedPlainWrites, dueMillis);
+        resumeQueue(preparesAfterPages, dueMillis);
     }
 
     private static void resumeQueue(ArrayDeque<PostponedWrite> queue, long dueMillis) {

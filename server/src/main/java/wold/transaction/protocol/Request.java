@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.item.Items;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 
@@ -95,7 +96,7 @@ public sealed interface Request {
         }
     }
 
-    /** A page; with {@code waitForMarks} it waits for the outcomes of marked items, instead of ending in front of one. */
+    /** A page, whose {@code maxBytes} counts item sizes as DynamoDB does; with {@code waitForMarks} it waits for the outcomes of marked items, instead of ending in front of one. */
     record Range(KeyRange range, boolean descending, int maxRows, int maxBytes, boolean waitForMarks)
             implements Selection {
         @Override
@@ -107,9 +108,27 @@ public sealed interface Request {
         public List<Row> limitRows(List<Row> rows) {
             int rowCount = 0;
             for (long byteCount = 0; rowCount < Math.min(rows.size(), maxRows) && byteCount < maxBytes; rowCount++) {
-                byteCount += rows.get(rowCount).value().length;
+                byteCount += Items.getSize(rows.get(rowCount).value());
             }
             return rowCount == rows.size() ? rows : List.copyOf(rows.subList(0, rowCount));
+        }
+
+        public boolean isFilledBy(List<Row> rows) {
+            return rows.size() >= maxRows || sumItemBytes(rows) >= maxBytes;
+        }
+
+        /** Returns the part of this ascending range through {@code lastKey}. */
+        public Range withLastKey(byte[] lastKey) {
+            return new Range(
+                    new KeyRange(range.start(), KeyRange.getSuccessor(lastKey)),
+                    false,
+                    maxRows,
+                    maxBytes,
+                    waitForMarks);
+        }
+
+        public static long sumItemBytes(List<Row> rows) {
+            return rows.stream().mapToLong(row -> Items.getSize(row.value())).sum();
         }
     }
 }

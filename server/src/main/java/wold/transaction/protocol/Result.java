@@ -85,14 +85,8 @@ public sealed interface Result {
      * An atomic page of a range.
      *
      * @param exhausted whether the range has no rows after these; if false, {@code rows} is not empty
-     * @param endsPartition whether the next page should start after the last row's partition, which had no further row but
-     *     may be growing
      */
-    record Page(List<Row> rows, boolean exhausted, boolean endsPartition) implements Result {
-        public Page(List<Row> rows, boolean exhausted) {
-            this(rows, exhausted, false);
-        }
-    }
+    record Page(List<Row> rows, boolean exhausted) implements Result {}
 
     /**
      * This request started nothing. It says nothing about an earlier request with the same token.

@@ -76,9 +76,7 @@ final class ResultCodec {
             }
             case Result.Page page ->
                 FieldCodec.writeList(
-                        writeType(writer, Type.PAGE)
-                                .writeBoolean(page.exhausted())
-                                .writeBoolean(page.endsPartition()),
+                        writeType(writer, Type.PAGE).writeBoolean(page.exhausted()),
                         page.rows(),
                         (target, row) -> target.writeBytes(row.key()).writeBytes(row.value()));
             case Result.Refused(Result.Cause cause, Refusal refusal) -> {
@@ -121,11 +119,9 @@ final class ResultCodec {
             case ITEMS -> readItems(reader);
             case PAGE -> {
                 boolean exhausted = reader.readBoolean();
-                boolean endsPartition = reader.readBoolean();
                 yield new Result.Page(
                         FieldCodec.readList(reader, source -> new Row(source.readBytes(), source.readBytes())),
-                        exhausted,
-                        endsPartition);
+                        exhausted);
             }
             case REFUSED -> {
                 Result.Cause cause = reader.readEnum(CAUSES);

@@ -1,7 +1,9 @@
 package wold.transaction.read;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import wold.item.KeyLayout;
 import wold.load.Refusal;
 import wold.runtime.Row;
 import wold.transaction.client.RangeShards;
@@ -12,17 +14,33 @@ import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 
 /**
- * Reads one atomic page across consecutive shards, so that a small table does not take a page per shard. The page ends
- * before the first shard that a writer has touched between the passes.
+ * Reads one atomic page across consecutive shards. Only a concurrent write ends it before its limits: it then ends
+ * before the first shard that fails the second pass.
  *
- * <p>A shard that is collected alone and last fixes the page's moment, so later writes to it do not matter. A busy
+ * <p>A shard that is collected alone and last fixes the page's moment, so later writes to it do not matter. One busy
  * shard is therefore read last, and a scan makes progress under any write load.
  */
-public final class MultiShardScan {
-    /** A page with this many rows is worth its round trip without further shards. */
-    private static final int SUFFICIENT_ROW_COUNT = 256;
+final class MultiShardScan {
     /** How far the last row may exceed the share of a part that is collected together with others. */
     private static final int LAST_ROW_BYTES = 1024;
+
+    private static final int NO_SHARD = -1;
+
+    /** The rows and item bytes that a page can still take. */
+    private record Capacity(int rowCount, long byteCount) {
+        boolean isExhausted() {
+            return rowCount <= 0 || byteCount <= 0;
+        }
+
+        Capacity subtractResult(Result result) {
+            if (result instanceof Result.Page page) {
+                return new Capacity(rowCount - page.rows().size(), byteCount - Request.Range.sumItemBytes(page.rows()));
+            }
+            return result instanceof Result.Sizes sizes
+                    ? new Capacity(rowCount - 1, byteCount - sizes.byteCounts().getFirst())
+                    : this;
+        }
+    }
 
     private final LoopServices services;
     private final RequestRouter requests;
@@ -31,14 +49,11 @@ public final class MultiShardScan {
     private final Caller caller;
     private final ReadReservation reservation;
     private final List<ReadRound.Part> parts = new ArrayList<>();
-    /** The index of the part that is collected alone. At first the second, since the previous page has often exhausted the first. */
-    private int separateIndex = 1;
+    private int busyShard = NO_SHARD;
+    /** Whether the round takes only one row from the shards after the first, and delays the writers that would prevent it. */
+    private boolean isLeavingPartition;
 
-    private int sufficientRowCount = SUFFICIENT_ROW_COUNT;
-    private int rowCount;
-    private long byteCount;
-
-    public MultiShardScan(
+    MultiShardScan(
             LoopServices services,
             RequestRouter requests,
             Request.Range selection,
@@ -52,112 +67,177 @@ public final class MultiShardScan {
         shards = new RangeShards(selection.range(), services.router.getShardCount());
     }
 
-    /** Returns whether the first shard's {@code page} completes the page of {@code selection}. */
-    static boolean isSufficient(Request.Range selection, Result.Page page) {
-        return !page.exhausted()
-                || page.rows().size() >= Math.min(selection.maxRows(), SUFFICIENT_ROW_COUNT)
-                || ShardReader.sumValueBytes(page.rows()) >= selection.maxBytes();
+    void startScan(boolean isFirstShardBusy) {
+        busyShard = isFirstShardBusy ? shards.getFirstShard() : NO_SHARD;
+        startRound();
     }
 
-    public void startRound() {
+    private void startRound() {
+        int windowSize = Math.max(1, parts.size());
         parts.clear();
-        rowCount = 0;
-        byteCount = 0;
-        // The shares of a window add up to twice the page, and its last rows to less than another.
-        reservation.reserveBytes(
-                3L * selection.maxBytes(),
-                () -> collectWindow(new ReadRound(services, requests, caller.mapVersion(), false)));
-    }
-
-    private void collectWindow(ReadRound round) {
-        int windowSize = parts.size() < separateIndex
-                ? separateIndex - parts.size()
-                : parts.size() == separateIndex ? 1 : 3 * parts.size();
-        // Twice the even share: a part that exceeds it ends the page, and all parts together stay bounded.
-        int maxBytes = (int) Math.max(1, Math.min(2, windowSize) * (selection.maxBytes() - byteCount) / windowSize);
-        List<ReadRound.Part> window = new ArrayList<>();
-        int shard = shards.getFirstShard() + parts.size();
-        do {
-            window.add(new ReadRound.Part(
-                    shard,
-                    new Request.Range(shards.getPart(shard), false, selection.maxRows() - rowCount, maxBytes, false),
-                    windowSize == 1 ? Integer.MAX_VALUE : maxBytes + LAST_ROW_BYTES));
-        } while (window.size() < windowSize && shards.continuesAfter(shard++));
-        collectParts(round, window, window);
-    }
-
-    /** Collects again, with a sufficient {@code allowedBytes}, the parts that answered Sizes and that the page reaches. */
-    private void collectLargeParts(ReadRound round, List<ReadRound.Part> window) {
-        List<ReadRound.Part> largeParts = new ArrayList<>();
-        int partCount = 0;
-        for (long pageBytes = byteCount;
-                partCount < window.size() && (pageBytes < selection.maxBytes() || largeParts.isEmpty());
-                partCount++) {
-            ReadRound.Part part = window.get(partCount);
-            if (part.result instanceof Result.Sizes sizes) {
-                part.allowedBytes = sizes.byteCounts().getFirst() + LAST_ROW_BYTES;
-                pageBytes += sizes.byteCounts().getFirst();
-                largeParts.add(part);
-            } else {
-                pageBytes += ShardReader.sumValueBytes(((Result.Page) part.result).rows());
-            }
-        }
-        collectParts(round, List.copyOf(window.subList(0, partCount)), largeParts);
-    }
-
-    /** Collects {@code missingParts} of {@code window}, and continues with the next window or the second pass. */
-    private void collectParts(ReadRound round, List<ReadRound.Part> window, List<ReadRound.Part> missingParts) {
-        round.collectParts(missingParts, refusal -> {
-            if (refusal != null) {
-                reservation.finishRead(refusal);
-            } else if (window.stream().anyMatch(part -> part.result instanceof Result.Sizes)) {
-                collectLargeParts(round, window);
-            } else if (addParts(window) && (window.size() > 1 || rowCount < sufficientRowCount)) {
-                collectWindow(round);
-            } else {
-                parts.getLast().collectedLast = window.size() == 1;
-                reservation.chargeResults(parts);
-                round.validateParts(parts, false, this::completePage);
-            }
+        // The shares of the parts add up to twice the page, and their last rows to less than another.
+        reservation.reserveBytes(3L * selection.maxBytes(), () -> {
+            addParts(windowSize);
+            collectParts(new ReadRound(services, requests, caller.mapVersion(), isLeavingPartition));
         });
     }
 
-    /** Returns whether the page can take more shards. */
-    private boolean addParts(List<ReadRound.Part> window) {
-        for (ReadRound.Part part : window) {
-            Result.Page page = (Result.Page) part.result;
-            parts.add(part);
-            rowCount += page.rows().size();
-            byteCount += ShardReader.sumValueBytes(page.rows());
-            if (!page.exhausted() || rowCount >= selection.maxRows() || byteCount >= selection.maxBytes()) {
-                return false;
+    private void addParts(int maxCount) {
+        int shard = shards.getFirstShard() + parts.size();
+        int endShard = shard + maxCount;
+        do {
+            parts.add(new ReadRound.Part(shard, selection, 0));
+        } while (shards.continuesAfter(shard) && ++shard < endShard);
+    }
+
+    /** Collects the parts that the page can reach, until it is full or has no further shard. */
+    private void collectParts(ReadRound round) {
+        var capacity = new Capacity(isLeavingPartition ? 1 : selection.maxRows(), selection.maxBytes());
+        Capacity sharedCapacity = capacity;
+        List<ReadRound.Part> incompleteParts = new ArrayList<>();
+        boolean hasEnded = false;
+        for (int index = 0; index < parts.size(); index++) {
+            ReadRound.Part part = parts.get(index);
+            if (incompleteParts.isEmpty()) {
+                sharedCapacity = capacity;
+            }
+            capacity = capacity.subtractResult(part.result);
+            hasEnded = capacity.isExhausted();
+            if (!(part.result instanceof Result.Page page)) {
+                if (part.shard != busyShard) {
+                    incompleteParts.add(part);
+                }
+            } else if (!page.exhausted() && !hasEnded) {
+                // The part has filled its share, or ends before a write mark.
+                hasEnded = !((Request.Range) part.selection).isFilledBy(page.rows());
+                if (!hasEnded) {
+                    incompleteParts.add(part);
+                }
+            }
+            if (hasEnded) {
+                parts.subList(index + 1, parts.size()).clear();
             }
         }
-        return shards.continuesAfter(parts.getLast().shard);
+        if (!incompleteParts.isEmpty()) {
+            requestParts(round, incompleteParts, sharedCapacity, () -> collectParts(round));
+        } else if (!hasEnded && shards.continuesAfter(parts.getLast().shard)) {
+            addParts(estimateWindowSize(capacity));
+            collectParts(round);
+        } else {
+            collectBusyShard(round);
+        }
+    }
+
+    /** Returns how many further shards should fill {@code capacity}, judging by the collected ones. */
+    private int estimateWindowSize(Capacity capacity) {
+        long collectedBytes = Math.max(1, selection.maxBytes() - capacity.byteCount());
+        // The previous page has often exhausted the first shard, which then says nothing about the others.
+        return parts.size() == 1
+                ? 1
+                : Math.clamp(Math.ceilDiv(capacity.byteCount() * parts.size(), collectedBytes), 1, 3 * parts.size());
+    }
+
+    private void collectBusyShard(ReadRound round) {
+        Runnable validateParts = () -> {
+            reservation.chargeResults(parts);
+            round.validateParts(parts, false, this::completePage);
+        };
+        var capacity = new Capacity(selection.maxRows(), selection.maxBytes());
+        for (ReadRound.Part part : parts) {
+            if (part.shard == busyShard) {
+                requestParts(round, List.of(part), capacity, validateParts);
+                return;
+            }
+            capacity = capacity.subtractResult(part.result);
+        }
+        validateParts.run();
+    }
+
+    /** Replaces {@code oldParts} by new first passes, which share {@code capacity}. */
+    private void requestParts(ReadRound round, List<ReadRound.Part> oldParts, Capacity capacity, Runnable onCollected) {
+        boolean isAlone = oldParts.size() == 1;
+        // With twice the even share, the page reaches at most half of the parts that fill theirs.
+        int shareBytes = (int) Math.ceilDiv((isAlone ? 1 : 2) * capacity.byteCount(), oldParts.size());
+        parts.forEach(part -> part.collectedLast = false);
+        List<ReadRound.Part> newParts = new ArrayList<>();
+        for (ReadRound.Part oldPart : oldParts) {
+            int shard = oldPart.shard;
+            int knownBytes = oldPart.result instanceof Result.Sizes sizes
+                    ? sizes.byteCounts().getFirst()
+                    : 0;
+            var part = new ReadRound.Part(
+                    shard,
+                    new Request.Range(
+                            shards.getPart(shard), false, capacity.rowCount(), shareBytes, shard == busyShard),
+                    isAlone ? Integer.MAX_VALUE : shareBytes + knownBytes + LAST_ROW_BYTES);
+            part.collectedLast = isAlone;
+            parts.set(shard - shards.getFirstShard(), part);
+            newParts.add(part);
+        }
+        round.collectParts(newParts, refusal -> {
+            if (refusal == null) {
+                onCollected.run();
+            } else {
+                reservation.finishRead(refusal);
+            }
+        });
     }
 
     private void completePage() {
         List<ReadRound.Part> validParts =
                 parts.stream().takeWhile(part -> part.valid).toList();
-        List<Row> rows = selection.limitRows(validParts.stream()
-                .flatMap(part -> ((Result.Page) part.result).rows().stream())
-                .toList());
-        ReadRound.Part lastPart = parts.getLast();
-        boolean exhausted = validParts.size() == parts.size()
-                && rows.size() == rowCount
-                && ((Result.Page) lastPart.result).exhausted()
-                && !shards.continuesAfter(lastPart.shard);
-        if (exhausted || !rows.isEmpty()) {
-            reservation.finishRead(new Result.Page(rows, exhausted));
-            return;
+        List<Row> validRows = new ArrayList<>();
+        int exhaustedCount = 0;
+        for (ReadRound.Part part : validParts) {
+            Result.Page page = (Result.Page) part.result;
+            validRows.addAll(page.rows());
+            if (!page.exhausted()) {
+                break;
+            }
+            exhaustedCount++;
         }
+        List<Row> rows = selection.limitRows(validRows);
+        if (exhaustedCount == parts.size()) {
+            boolean exhausted = rows.size() == validRows.size() && !shards.continuesAfter(parts.getLast().shard);
+            reservation.finishRead(new Result.Page(rows, exhausted));
+        } else if (selection.isFilledBy(rows) || !prepareRetry(parts.get(exhaustedCount), rows)) {
+            reservation.finishRead(new Result.Page(rows, false));
+        } else {
+            retryRound();
+        }
+    }
+
+    private void retryRound() {
         Refusal refusal = services.policy.checkScanRetry(caller.deadlineMillis() - services.timers.getNowMillis());
         if (refusal != null) {
             reservation.finishRead(new Result.Refused(refusal));
         } else {
-            separateIndex = validParts.size();
-            sufficientRowCount = 1;
             startRound();
         }
+    }
+
+    /** Returns whether another round must replace the page of {@code rows}, which {@code failedPart} has ended early. */
+    private boolean prepareRetry(ReadRound.Part failedPart, List<Row> rows) {
+        if (!failedPart.valid && !(failedPart.validation instanceof Result.Absent)) {
+            // The cause is a new leader or an eviction, and not a write.
+            return true;
+        }
+        if (rows.isEmpty() || busyShard == NO_SHARD) {
+            busyShard = failedPart.shard;
+            isLeavingPartition = false;
+            return true;
+        }
+        // Pages that stay in the partition in which they start would follow a growing partition forever.
+        isLeavingPartition = !isLeavingPartition
+                && Arrays.equals(
+                        selection.range().start(),
+                        0,
+                        KeyLayout.PREFIX_BYTES,
+                        rows.getLast().key(),
+                        0,
+                        KeyLayout.PREFIX_BYTES)
+                && failedPart.shard != shards.getFirstShard();
+        busyShard = shards.getFirstShard();
+        return isLeavingPartition;
     }
 }

@@ -63,15 +63,16 @@ final class PageContents {
                 : new KeyRange(selection.range().start(), KeyRange.getSuccessor(lastKey));
     }
 
+    Result.Page getUnmarkedPage() {
+        return unmarkedPage;
+    }
+
     /** Returns the marks on whose outcomes the page depends, in the order of the read. */
     List<PendingRow> listPendingRows() {
         if (pendingRows.isEmpty()) {
             return pendingRows;
         }
-        List<Row> prefix = listRowsBeforeMarks();
-        boolean isFull =
-                prefix.size() == selection.maxRows() || ShardReader.sumValueBytes(prefix) >= selection.maxBytes();
-        return isFull ? List.of() : pendingRows;
+        return selection.isFilledBy(listRowsBeforeMarks()) ? List.of() : pendingRows;
     }
 
     /** Returns the page that ends before the first mark. It can be empty without being exhausted. */

@@ -3,6 +3,7 @@ package wold.transaction.read;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
@@ -31,6 +32,8 @@ final class ReadRound {
         @Nullable
         Result validation;
 
+        private long readId;
+
         boolean valid;
         int allowedBytes;
 
@@ -43,6 +46,7 @@ final class ReadRound {
 
     private final RequestRouter requests;
     private final long mapVersion;
+    private final RandomGenerator random;
     private final long readId;
     private final boolean omitsReports;
     private int outstandingCount;
@@ -51,16 +55,22 @@ final class ReadRound {
         this.mapVersion = mapVersion;
         this.omitsReports = omitsReports;
         this.requests = requests;
-        readId = services.context.random().nextLong();
+        random = services.context.random();
+        readId = random.nextLong();
     }
 
     /** Runs the first pass, then passes on the first refusal, or null if every part has its result. */
     void collectParts(List<Part> parts, Consumer<@Nullable Result> onCollected) {
         outstandingCount = parts.size();
         for (Part part : parts) {
+            // A range's first pass is narrowed to its result, so one with other limits must not be taken for it.
+            part.readId = part.selection instanceof Request.Range ? random.nextLong() : readId;
+            // A page that waits for marks is collected last, so no write can fail it.
+            boolean delaysWrites =
+                    omitsReports && !(part.selection instanceof Request.Range range && range.waitForMarks());
             requests.startRequest(
                     part.shard,
-                    new Request.Collect(readId, part.selection, omitsReports, part.allowedBytes),
+                    new Request.Collect(part.readId, part.selection, delaysWrites, part.allowedBytes),
                     mapVersion,
                     (result, position) -> {
                         part.result = result;
@@ -82,7 +92,7 @@ final class ReadRound {
         for (Part part : parts) {
             requests.sendRequest(
                     part.shard,
-                    new Request.Validate(readId, Objects.requireNonNull(part.position), part.collectedLast),
+                    new Request.Validate(part.readId, Objects.requireNonNull(part.position), part.collectedLast),
                     result -> {
                         if (outstandingCount == 0) {
                             return;

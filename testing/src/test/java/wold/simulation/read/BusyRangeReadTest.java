@@ -93,7 +93,7 @@ class BusyRangeReadTest {
                         ItemModel.createTableRange(table.id()).end()),
                 false,
                 ROW_COUNT);
-        assertThat(page.exhausted() || page.endsPartition()).isTrue();
+        assertThat(page.exhausted()).isTrue();
     }
 
     @Test
@@ -113,6 +113,29 @@ class BusyRangeReadTest {
                 ROW_COUNT);
 
         assertThat(page.rows().getLast().key()).isEqualTo(scenario.client.model.getEncodedKey(nextKey));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesAGrowingPartitionForABusyItemOfTheNextShard(boolean hasPlainWrites) {
+        String nextKey = scenario.createKey(table, 1);
+        scenario.commitWrite(SITE_A, scenario.createTransaction(nextKey));
+        for (int index = 0; index < ROW_COUNT; index++) {
+            Write write = hasPlainWrites
+                    ? scenario.createPlainWrite(nextKey)
+                    : scenario.createTransaction(nextKey, scenario.createKey(2));
+            scheduler.scheduleTask(index * WRITE_INTERVAL_NANOS, () -> scenario.startWrite(SITE_A, write, _ -> {}));
+        }
+        startWrites(keys.stream().map(scenario::createTransaction).toList());
+        var range = new KeyRange(
+                partition.start(), ItemModel.createTableRange(table.id()).end());
+
+        assertThat(Stream.generate(() -> readPage(range, false, ROW_COUNT, 800)
+                                .rows()
+                                .getLast()
+                                .key())
+                        .limit(3))
+                .contains(scenario.client.model.getEncodedKey(nextKey));
     }
 
     @Test

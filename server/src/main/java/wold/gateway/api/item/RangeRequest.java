@@ -39,7 +39,7 @@ public final class RangeRequest {
     private final KeySchema schema;
     private final ReadPlan plan;
 
-    /** The key attributes at which the page ends because of {@link #MAX_PAGE_SHARD_COUNT}. They need not be an item's. */
+    /** The key attributes at which a page without items ends because of {@link #MAX_PAGE_SHARD_COUNT}. */
     private byte @Nullable [] pageEndAttributes;
 
     private RangeRequest(Call call, Parameters parameters) {
@@ -181,17 +181,6 @@ public final class RangeRequest {
         }
     }
 
-    /** A page that lies wholly at the end of a growing partition leaves that partition. Otherwise the scan might never end. */
-    private byte[] createLastEvaluatedKey(Row lastRow, boolean endsPartition) {
-        if (endsPartition && parameters.startKey != null) {
-            byte[] partitionEnd = schema.createLastKeyOfPartition(lastRow.value());
-            if (Arrays.equals(partitionEnd, schema.createLastKeyOfPartition(parameters.startKey))) {
-                return partitionEnd;
-            }
-        }
-        return schema.extractKeyAttributes(lastRow.value());
-    }
-
     private void writePage(JsonGenerator json, KeyRange range, Result.Page page) {
         List<Row> rows = page.rows();
         ReadPlan.FilteredPage filtered =
@@ -204,13 +193,15 @@ public final class RangeRequest {
             json.writeEndArray();
         }
         json.writeNumberProperty("Count", matches.size()).writeNumberProperty("ScannedCount", scannedCount);
-        boolean mayContinue = !page.exhausted() || scannedCount < rows.size() || scannedCount == parameters.limit;
+        boolean mayContinue = !page.exhausted()
+                || scannedCount < rows.size()
+                || scannedCount == parameters.limit
+                || (pageEndAttributes != null && !rows.isEmpty());
         if (mayContinue && !isLastPossibleKey(range, rows.get(scannedCount - 1).key())) {
             Json.writeItemMember(
                     json,
                     "LastEvaluatedKey",
-                    createLastEvaluatedKey(
-                            rows.get(scannedCount - 1), page.endsPartition() && scannedCount == rows.size()));
+                    schema.extractKeyAttributes(rows.get(scannedCount - 1).value()));
         } else if (pageEndAttributes != null) {
             Json.writeItemMember(json, "LastEvaluatedKey", pageEndAttributes);
         }

@@ -1,0 +1,93 @@
+package wold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import wold.gateway.http.HttpSettings;
+import wold.gateway.signature.SignatureHeaders;
+
+/** A client that shuts down its output still gets the responses to its complete requests. */
+@Timeout(30)
+class HalfCloseTest {
+    private static final String PUT = "{'TableName':'accounts','Item':{'member_id':{'S':'m'}}}";
+
+    private final TestServer server =
+            new TestServer(new GatewaySettings(300, new HttpSettings(2, 1000, 20_000, 3_600_000, 1_000)));
+    private Socket socket;
+
+    @BeforeEach
+    void openSocket() throws IOException {
+        socket = new Socket(server.address.getAddress(), server.address.getPort());
+        socket.setSoTimeout(20_000);
+    }
+
+    @AfterEach
+    void closeServer() throws IOException {
+        socket.close();
+        server.close();
+    }
+
+    @Test
+    void answersAnHttp1WriteThatCompletesAfterTheInputEnds() throws IOException {
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        Http1Requests.sendRequest(server, socket, "PutItem", PUT);
+        socket.shutdownOutput();
+        server.releaseAnswers(1);
+
+        assertThat(readUntilClosed()).startsWith("HTTP/1.1 200").endsWith("{}");
+    }
+
+    @Test
+    void answersAnHttp2WriteThatCompletesAfterTheInputEnds() throws IOException {
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        var client = new BlockingHttp2Client(socket, 1 << 20);
+        byte[] body = GatewayFixture.encodeJson(PUT);
+        String target = SignatureHeaders.TARGET_PREFIX + "PutItem";
+        client.sendRequest(
+                1,
+                target,
+                server.signer.sign(TestServer.HOST, target, body, 0, body.length, server.fixture.getWallMillis()),
+                body);
+        socket.shutdownOutput();
+        server.releaseAnswers(1);
+
+        assertThat(readUntilClosed()).contains("{}");
+    }
+
+    @Test
+    void answersRequestsWhoseDecodingWasDeferred() throws IOException {
+        socket.getOutputStream().write("GET /slow HTTP/1.1\r\n\r\n".repeat(100).getBytes(UTF_8));
+        socket.shutdownOutput();
+
+        assertThat(readUntilClosed().split("HTTP/1.1 200", -1)).hasSize(101);
+    }
+
+    @Test
+    void sendsAResponseThatExceedsTheSocketBuffers() throws IOException {
+        String body = "{" + " ".repeat(8 << 20) + "}";
+        Http1Requests.sendRequest(server, socket, "Echo", body);
+        socket.shutdownOutput();
+
+        assertThat(readUntilClosed().endsWith(body)).isTrue();
+    }
+
+    @Test
+    void refusesAnIncompleteRequest() throws IOException {
+        socket.getOutputStream().write("GET /health HTTP/1.1\r\nContent-Length: 2\r\n\r\n{".getBytes(UTF_8));
+        socket.shutdownOutput();
+
+        assertThat(readUntilClosed()).startsWith("HTTP/1.1 400").contains("input ended");
+    }
+
+    private String readUntilClosed() throws IOException {
+        String output = new String(socket.getInputStream().readAllBytes(), UTF_8);
+        server.waitUntil(() -> server.gateway.getStatistics().connectionCount() == 0);
+        return output;
+    }
+}
