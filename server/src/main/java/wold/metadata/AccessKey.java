@@ -1,8 +1,5 @@
 package wold.metadata;
 
-import java.nio.charset.StandardCharsets;
-import wold.item.Digest;
-
 /**
  * A SigV4 credential. Data rights cover item operations and reading table definitions; admin rights cover changes.
  *
@@ -16,11 +13,5 @@ public record AccessKey(String id, String secret, boolean dataRights, boolean ad
     @Override
     public String toString() {
         return "AccessKey[id=" + id + "]";
-    }
-
-    /** Returns a hash of {@code id} and {@code secret}, under which a witness records the key's revocation. */
-    public long computeRevocationHash() {
-        byte[] bytes = (id + ":" + secret).getBytes(StandardCharsets.UTF_8);
-        return Digest.compute(bytes, 0, bytes.length).high();
     }
 }

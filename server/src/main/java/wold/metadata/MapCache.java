@@ -1,7 +1,6 @@
 package wold.metadata;
 
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
@@ -16,7 +15,6 @@ public final class MapCache {
     private volatile ClusterMap map;
     private volatile boolean isBootstrapMapConfirmed;
     private volatile boolean mayHaveUnfencedKey;
-    private ObjLongConsumer<AccessKey> revocationListener = (_, _) -> {};
     private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
@@ -44,11 +42,6 @@ public final class MapCache {
                 network.registerPeer(seed.nodeId(), seed.peerAddress());
             }
         }
-    }
-
-    /** {@code listener} gets each key that a new map lacks, and that map's version. */
-    public synchronized void setRevocationListener(ObjLongConsumer<AccessKey> listener) {
-        revocationListener = listener;
     }
 
     public ClusterMap getMap() {
@@ -121,9 +114,6 @@ public final class MapCache {
             }
         }
         publishRemovedNodes(newMap);
-        map.accessKeys().values().stream()
-                .filter(key -> !key.equals(newMap.accessKeys().get(key.id())))
-                .forEach(key -> revocationListener.accept(key, version));
         sections = MapSections.splitMap(encoded);
         map = newMap;
         if (mayHaveUnfencedKey && !ClusterMapCodec.hasEarlierFormat(encoded)) {

@@ -39,19 +39,6 @@ public final class MapPlacement implements ShardPlacement {
         return cache.getMap().topology().getReplicas(shard);
     }
 
-    /** An order for a data shard is checked against a strong read of the map instead. */
-    @Override
-    public int[] getRevocationWitnessIds(int shard) {
-        Topology topology = cache.getMap().topology();
-        return shard != topology.getShardCount()
-                ? new int[0]
-                : topology.getNodes().stream()
-                        .filter(node -> node.state() != NodeEntry.State.REMOVED
-                                && !node.member().gatewayOnly())
-                        .mapToInt(NodeEntry::getId)
-                        .toArray();
-    }
-
     @Override
     public int getLeaderRank(int shard, int nodeId) {
         return cache.getMap().topology().getCandidateRank(shard, nodeId);

@@ -55,11 +55,6 @@ public final class Node implements AutoCloseable {
         MapFiles files =
                 new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
         cache = new MapCache(bootstrapMap, identity.seeds(), files, environment.network());
-        cache.setRevocationListener((key, version) -> {
-            if (key.adminRights()) {
-                environment.witness().recordRevocation(key.computeRevocationHash(), version);
-            }
-        });
         // The operator of a new node needs its status most when it reaches no peer.
         if (IntStream.rangeClosed(0, identity.shardCount())
                 .allMatch(shard -> environment.witness().getPosition(shard).index() == 0)) {

@@ -108,7 +108,7 @@ public final class Lifecycle {
     }
 
     /** See {@link RaftHost#resetShard}. */
-    ResetResult resetReplica(ResetOrder order, List<Long> keyHashes, Set<Integer> removedIds, List<byte[]> commands) {
+    ResetResult resetReplica(ResetOrder order, Set<Integer> removedIds, List<byte[]> commands) {
         long firstTerm = Generations.getFirstTerm(order.generation());
         boolean isSource = order.sourceId() == loop.nodeId;
         if (group.isRemoved()) {
@@ -127,7 +127,7 @@ public final class Lifecycle {
             return ResetResult.PENDING;
         }
         if (group.getTerm() < firstTerm && (isSource || group.log.getLastIndex() > 0)) {
-            ResetResult objection = pollResetObjection(order, keyHashes, removedIds);
+            ResetResult objection = pollResetObjection(order, removedIds);
             if (objection != null) {
                 return objection;
             }
@@ -176,9 +176,9 @@ public final class Lifecycle {
         }
     }
 
-    private @Nullable ResetResult pollResetObjection(ResetOrder order, List<Long> keyHashes, Set<Integer> removedIds) {
-        if (resetCheck == null || !resetCheck.isValidFor(order, keyHashes)) {
-            resetCheck = new ResetCheck(group, order, keyHashes);
+    private @Nullable ResetResult pollResetObjection(ResetOrder order, Set<Integer> removedIds) {
+        if (resetCheck == null || !resetCheck.isValidFor(order)) {
+            resetCheck = new ResetCheck(group, order);
         }
         ResetResult objection = resetCheck.pollObjection(removedIds);
         if (objection != ResetResult.PENDING && objection != ResetResult.MEMBER_UNREACHABLE) {

@@ -1,6 +1,5 @@
 package wold.raft;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.raft.log.DiskEpoch;
@@ -34,8 +33,8 @@ final class MessageDispatcher {
                 answerTermQuery(group, senderId, nonce);
             }
             case RaftMessage.EpochNotice(long term, var diskEpochs) -> group.diskFence.observeEpochs(term, diskEpochs);
-            case RaftMessage.ResetQuery(long nonce, List<Long> keyHashes) ->
-                group.sendMessage(senderId, ResetCheck.createReply(group, nonce, keyHashes));
+            case RaftMessage.ResetQuery(long nonce) ->
+                group.sendMessage(senderId, ResetCheck.createReply(group, nonce));
             case RaftMessage.ResetReply reply -> group.lifecycle.handleResetReply(senderId, reply);
             case RaftMessage.Removal removal -> group.lifecycle.handleRemoval(removal);
             case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);

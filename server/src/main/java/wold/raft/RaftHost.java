@@ -212,15 +212,13 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
      * Applies an operator's order once the other members have confirmed its preconditions. Repeat the call while it is
      * pending. Every other node refuses the order until the source has applied it.
      *
-     * @param keyHashes identify the order's access key, and those that it keeps valid, in the witnesses
      * @param removedIds nodes whose removal the placement has missed. They need not answer if they are suspected
      * @param commands the first entries of the new generation
      */
-    public ResetResult resetShard(
-            ResetOrder order, List<Long> keyHashes, Set<Integer> removedIds, List<byte[]> commands) {
+    public ResetResult resetShard(ResetOrder order, Set<Integer> removedIds, List<byte[]> commands) {
         RaftGroup group = findGroup(order.shard());
         if (group != null) {
-            return group.lifecycle.resetReplica(order, keyHashes, removedIds, commands);
+            return group.lifecycle.resetReplica(order, removedIds, commands);
         }
         if (order.sourceId() == loop.nodeId) {
             getOrCreateGroup(order.shard()).lifecycle.start();

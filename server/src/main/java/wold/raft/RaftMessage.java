@@ -1,8 +1,6 @@
 package wold.raft;
 
-import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
@@ -318,7 +316,7 @@ public sealed interface RaftMessage {
     }
 
     /** See {@link ResetCheck}. A node answers it for an obsolete or missing replica too. */
-    record ResetQuery(long nonce, List<Long> keyHashes) implements RaftMessage {
+    record ResetQuery(long nonce) implements RaftMessage {
         @Override
         public int getType() {
             return RESET_QUERY;
@@ -326,8 +324,7 @@ public sealed interface RaftMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeLong(nonce).writeVarint(keyHashes.size());
-            keyHashes.forEach(writer::writeLong);
+            writer.writeLong(nonce);
         }
     }
 
@@ -339,8 +336,7 @@ public sealed interface RaftMessage {
             long lastIndex,
             boolean isIncomplete,
             Configuration configuration,
-            long placementVersion,
-            long revocationVersion)
+            long placementVersion)
             implements RaftMessage {
         @Override
         public int getType() {
@@ -351,7 +347,7 @@ public sealed interface RaftMessage {
         public void writeTo(ByteWriter writer) {
             writer.writeLong(nonce).writeVarint(term).writeVarint(lastTerm).writeVarint(lastIndex);
             configuration.writeTo(writer.writeBoolean(isIncomplete));
-            writer.writeVarint(placementVersion).writeVarint(revocationVersion);
+            writer.writeVarint(placementVersion);
         }
     }
 
@@ -401,12 +397,7 @@ public sealed interface RaftMessage {
             case BACKLOG_REFUSAL -> new BacklogRefusal(body.readVarlong());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
             case EPOCH_NOTICE -> new EpochNotice(body.readVarlong(), DiskEpoch.readEpochs(body));
-            case RESET_QUERY ->
-                new ResetQuery(
-                        body.readLong(),
-                        IntStream.range(0, body.readCount())
-                                .mapToObj(_ -> body.readLong())
-                                .toList());
+            case RESET_QUERY -> new ResetQuery(body.readLong());
             case RESET_REPLY ->
                 new ResetReply(
                         body.readLong(),
@@ -415,7 +406,6 @@ public sealed interface RaftMessage {
                         body.readVarlong(),
                         body.readBoolean(),
                         Configuration.readFrom(body),
-                        body.readVarlong(),
                         body.readVarlong());
             default -> throw new DecodingException("unknown raft message type=" + type);
         };

@@ -23,11 +23,6 @@ public interface ShardPlacement {
     /** Returns the voters that the leader should move to, or an empty array to keep the current members. */
     int[] getDesiredVoters(int shard);
 
-    /** Returns the nodes, members or not, whose witnesses a reset of {@code shard} must check for the revocation of its key. */
-    default int[] getRevocationWitnessIds(int shard) {
-        return new int[0];
-    }
-
     /** Returns the node's order as leader of {@code shard}: lower is preferred. Equal ranks cause no transfer. */
     int getLeaderRank(int shard, int nodeId);
 

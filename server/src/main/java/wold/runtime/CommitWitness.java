@@ -1,17 +1,13 @@
 package wold.runtime;
 
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * For each shard, a committed log position that this node has synced. It is stored outside the data directory, so it
  * proves that a disk with a shorter log has lost entries. A stale or missing position proves less, and is never wrong.
- * It also has the latest revocations of admin keys. Any thread may call it.
+ * Any thread may call it.
  */
 public final class CommitWitness {
     /** A {@link Position}, padding and a checksum. A power of two, so that no record spans two disk sectors. */
@@ -20,16 +16,11 @@ public final class CommitWitness {
     /** A {@link Position} and a checksum. */
     private static final int FORMAT_2_RECORD_BYTES = 32;
 
-    /** Their records follow those of the shards, and hold a key hash and a map version. */
-    private static final int MAX_REVOCATIONS = 1024;
-
     /** Both components are 0 if nothing is recorded. */
     public record Position(long term, long index) {}
 
     private final long[] terms;
     private final long[] indexes;
-    private final SequencedMap<Long, Long> revocationVersionsByKeyHash = new LinkedHashMap<>();
-    private final Semaphore revocationSignal = new Semaphore(0);
 
     /** {@code groupCount} is the number of data shards plus one for the metadata group. */
     public CommitWitness(int groupCount) {
@@ -37,19 +28,13 @@ public final class CommitWitness {
         indexes = new long[groupCount];
     }
 
-    /** Skips the records of {@code encoded} that are damaged or missing. */
+    /** Skips the records of {@code encoded} that are damaged or missing, and the revocations that release 0.3.0 appended. */
     public static CommitWitness decodeRecords(int groupCount, byte[] encoded) {
         var witness = new CommitWitness(groupCount);
         for (int shard = 0; shard < groupCount; shard++) {
             ByteBuffer record = openRecord(encoded, shard, RECORD_BYTES);
             if (record != null) {
                 witness.recordPosition(shard, record.getLong(), record.getLong());
-            }
-        }
-        for (int recordIndex = groupCount; recordIndex < encoded.length / RECORD_BYTES; recordIndex++) {
-            ByteBuffer record = openRecord(encoded, recordIndex, RECORD_BYTES);
-            if (record != null) {
-                witness.recordRevocation(record.getLong(), record.getLong());
             }
         }
         return witness;
@@ -77,39 +62,10 @@ public final class CommitWitness {
         }
     }
 
-    /** Records that the cluster map with {@code mapVersion} lacks a key of an earlier one. */
-    public synchronized void recordRevocation(long keyHash, long mapVersion) {
-        revocationVersionsByKeyHash.putLast(keyHash, Math.max(mapVersion, getRevocationVersion(keyHash)));
-        if (revocationVersionsByKeyHash.size() > MAX_REVOCATIONS) {
-            revocationVersionsByKeyHash.pollFirstEntry();
-        }
-        revocationSignal.release();
-    }
-
-    /** Returns whether a revocation was recorded since the previous call, and waits up to {@code timeoutNanos} for one. */
-    public boolean waitForRevocation(long timeoutNanos) throws InterruptedException {
-        if (!revocationSignal.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS)) {
-            return false;
-        }
-        revocationSignal.drainPermits();
-        return true;
-    }
-
-    /** Returns 0 if no revocation of the key is recorded. */
-    public synchronized long getRevocationVersion(long keyHash) {
-        return revocationVersionsByKeyHash.getOrDefault(keyHash, 0L);
-    }
-
     public byte[] encodeRecords() {
         ByteBuffer buffer;
         synchronized (this) {
-            buffer = ByteBuffer.allocate((terms.length + revocationVersionsByKeyHash.size()) * RECORD_BYTES);
-            int recordIndex = terms.length;
-            for (var entry : revocationVersionsByKeyHash.entrySet()) {
-                buffer.position(recordIndex++ * RECORD_BYTES)
-                        .putLong(entry.getKey())
-                        .putLong(entry.getValue());
-            }
+            buffer = ByteBuffer.allocate(terms.length * RECORD_BYTES);
             for (int shard = 0; shard < terms.length; shard++) {
                 buffer.position(shard * RECORD_BYTES).putLong(terms[shard]).putLong(indexes[shard]);
             }

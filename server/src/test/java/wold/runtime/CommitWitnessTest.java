@@ -19,17 +19,4 @@ class CommitWitnessTest {
         assertThat(CommitWitness.decodeRecords(1, record.array()).getPosition(0))
                 .isEqualTo(new CommitWitness.Position(3, 70));
     }
-
-    @Test
-    void storesTheLatestRevocations() {
-        witness.recordPosition(0, 1, 70);
-        for (int keyHash = 1; keyHash <= 1025; keyHash++) {
-            witness.recordRevocation(keyHash, keyHash + 1);
-        }
-        witness = CommitWitness.decodeRecords(1, witness.encodeRecords());
-        assertThat(witness.getRevocationVersion(1)).isZero();
-        assertThat(witness.getRevocationVersion(2)).isEqualTo(3);
-        assertThat(witness.getRevocationVersion(1025)).isEqualTo(1026);
-        assertThat(witness.getPosition(0).index()).isEqualTo(70);
-    }
 }

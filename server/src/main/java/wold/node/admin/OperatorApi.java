@@ -28,6 +28,7 @@ import wold.node.monitoring.Metrics;
 import wold.node.monitoring.NodeReport;
 import wold.node.monitoring.ProcessStatus;
 import wold.node.recovery.ReplicaInventory;
+import wold.node.tls.RecoveryAuthority;
 import wold.placement.Membership;
 import wold.routing.Member;
 
@@ -43,6 +44,7 @@ public final class OperatorApi {
     private static final long SNAPSHOT_MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Supplier<ProcessStatus> collector;
+    private final RecoveryAuthority recoveryAuthority;
     /** The gateways' limits on waiting requests bound its queue. */
     private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("monitoring").daemon().factory());
@@ -51,7 +53,8 @@ public final class OperatorApi {
     private long snapshotNanos;
 
     /** {@code collector} may block; it is called on a thread of this class. */
-    public OperatorApi(Supplier<ProcessStatus> collector) {
+    public OperatorApi(Supplier<ProcessStatus> collector, RecoveryAuthority recoveryAuthority) {
+        this.recoveryAuthority = recoveryAuthority;
         this.collector = collector;
     }
 
@@ -82,7 +85,7 @@ public final class OperatorApi {
                         "FoundShards",
                         _ -> new BootstrapShardsOperation(node),
                         "ResetShards",
-                        requester -> new ResetShardsOperation(node, requester.accessKey()),
+                        requester -> new ResetShardsOperation(node, requester.accessKey(), recoveryAuthority, executor),
                         "ScanAttempts",
                         requester -> new ScanAttemptsOperation(
                                 node, requester.accessKey().dataRights()),

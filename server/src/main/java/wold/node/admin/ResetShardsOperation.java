@@ -1,21 +1,27 @@
 package wold.node.admin;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.SerializationFeature;
 import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
 import wold.gateway.http.Response;
 import wold.metadata.AccessKey;
 import wold.node.Node;
+import wold.node.StartupException;
+import wold.node.config.NodeConfig;
 import wold.node.recovery.ShardReset;
+import wold.node.tls.RecoveryAuthority;
 import wold.placement.MapReset;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
@@ -24,10 +30,23 @@ import wold.raft.recovery.ResetResult;
 public final class ResetShardsOperation implements GatewayExtensions.AdminOperation {
     private static final Logger LOG = LoggerFactory.getLogger(ResetShardsOperation.class);
 
-    /** The request body. {@code mapReset} applies to an order of the metadata group. */
-    public record Request(List<ResetOrder> orders, @Nullable MapReset mapReset) {
+    /**
+     * The request body.
+     *
+     * @param mapReset applies to an order of the metadata group
+     * @param signature the {@link RecoveryAuthority}'s signature of {@link #encodeSignedContent}
+     */
+    public record Request(List<ResetOrder> orders, @Nullable MapReset mapReset, byte @Nullable [] signature) {
         public Request {
             orders = List.copyOf(orders);
+        }
+
+        /** Includes {@code requesterKeyId}, because that key stays valid after the recovery. */
+        public byte[] encodeSignedContent(String requesterKeyId) {
+            return OperatorApi.MAPPER
+                    .writer()
+                    .with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                    .writeValueAsBytes(Arrays.asList("ResetShards", requesterKeyId, orders, mapReset));
         }
     }
 
@@ -36,25 +55,42 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
 
     private final Node node;
     private final AccessKey requesterKey;
+    private final RecoveryAuthority authority;
+    private final Executor blockingExecutor;
 
-    ResetShardsOperation(Node node, AccessKey requesterKey) {
+    ResetShardsOperation(Node node, AccessKey requesterKey, RecoveryAuthority authority, Executor blockingExecutor) {
+        this.authority = authority;
+        this.blockingExecutor = blockingExecutor;
         this.requesterKey = requesterKey;
         this.node = node;
     }
 
     @Override
     public void execute(byte[] jsonBody, Consumer<Response> callback) {
+        blockingExecutor.execute(() -> authorizeAndReset(jsonBody, callback));
+    }
+
+    private void authorizeAndReset(byte[] jsonBody, Consumer<Response> callback) {
         try {
             Request request = OperatorApi.MAPPER.readValue(jsonBody, Request.class);
             if (request == null) {
                 throw new IllegalArgumentException("expected a JSON object");
+            }
+            if (request.signature() == null
+                    || !authority.hasSigned(request.encodeSignedContent(requesterKey.id()), request.signature())) {
+                callback.accept(ApiError.ACCESS_DENIED.toResponse(
+                        "A recovery needs the Signature of a certificate authority that this node trusts."
+                                + " Run `wold cluster recover` in the directory with ca-key.pem. Without that key, copy the command's "
+                                + NodeConfig.RECOVERY_AUTHORITY_DIRECTORY
+                                + "/ca.pem to the same path beside each node's cluster.toml"));
+                return;
             }
             var reset = new ShardReset(requesterKey, Objects.requireNonNullElse(request.mapReset(), MapReset.DEFAULT));
             var _ = node.resetShards(request.orders(), reset)
                     .thenApply(ResetShardsOperation::createResponse)
                     .exceptionally(failure -> createValidationError(Objects.requireNonNull(failure.getCause())))
                     .thenAccept(callback);
-        } catch (JacksonException | IllegalArgumentException exception) {
+        } catch (JacksonException | IllegalArgumentException | StartupException exception) {
             callback.accept(createValidationError(exception));
         }
     }

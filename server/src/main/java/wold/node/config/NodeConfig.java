@@ -24,7 +24,11 @@ public record NodeConfig(
         Resources resources,
         int loopPeriodMicros,
         boolean warmUp,
-        @Nullable TlsFiles tls) {
+        @Nullable TlsFiles tls,
+        List<Path> recoveryCaFiles) {
+    /** The directory, beside {@code cluster.toml}, of an optional authority that signs nothing but recoveries. */
+    public static final String RECOVERY_AUTHORITY_DIRECTORY = "recovery-authority";
+
     private static final List<String> KEYS = Stream.concat(
                     MemberConfig.KEYS.stream(),
                     Stream.of(
@@ -72,6 +76,9 @@ public record NodeConfig(
                 table.getInt("loops", 1, Transport.MAX_LOOP_COUNT, share.loopCount()),
                 table.getInt("memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib()),
                 share.sharesCore());
+        Path recoveryCaFile = table.getPath("cluster_file")
+                .resolveSibling(RECOVERY_AUTHORITY_DIRECTORY)
+                .resolve("ca.pem");
         return new NodeConfig(
                 cluster,
                 identity,
@@ -87,7 +94,8 @@ public record NodeConfig(
                 table.hasKey("warm_up")
                         ? table.getBoolean("warm_up")
                         : !self.gatewayOnly() && (resources.sharesCore() || resources.canAffordWarmUp(nodesPerMachine)),
-                tls);
+                tls,
+                tls == null ? List.of(recoveryCaFile) : List.of(tls.caFile(), recoveryCaFile));
     }
 
     public List<String> createJvmOptions() {

@@ -3,7 +3,6 @@ package wold.node.process;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,7 +19,7 @@ import wold.storage.file.Directories;
 /** Stores a node's {@link CommitWitness}, on a thread of its own so that no loop waits for that file system. */
 final class WitnessFile {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
-    private static final long WRITE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+    private static final long WRITE_INTERVAL_MILLIS = 500;
     private static final int INTERVALS_PER_SYNC = 10;
 
     private final Path path;
@@ -61,21 +60,20 @@ final class WitnessFile {
     private void writePeriodically() {
         try {
             for (long intervalCount = 0; ; intervalCount++) {
-                writeAfterInterval(WRITE_INTERVAL_NANOS, intervalCount % INTERVALS_PER_SYNC == 0);
+                Thread.sleep(WRITE_INTERVAL_MILLIS);
+                tryWriteChanges(intervalCount % INTERVALS_PER_SYNC == 0);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
     }
 
-    /** A revocation ends the interval, and is synced. */
-    void writeAfterInterval(long intervalNanos, boolean isSyncDue) throws InterruptedException {
-        boolean needsSync = witness.waitForRevocation(intervalNanos) || isSyncDue;
+    private void tryWriteChanges(boolean isSyncDue) {
         try {
-            writeChanges(needsSync);
+            writeChanges(isSyncDue);
         } catch (IOException exception) {
             // The stored positions stay valid lower bounds, so the node can continue.
-            if (needsSync) {
+            if (isSyncDue) {
                 LOG.warn("cannot write the witness file {}: {}", path, exception.toString());
             }
         }

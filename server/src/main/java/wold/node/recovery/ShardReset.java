@@ -19,7 +19,7 @@ import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.SnapshotState;
 
-/** Authorizes {@link ResetOrder}s, and creates the entries with which each new generation starts. */
+/** Validates {@link ResetOrder}s, and creates the entries with which each new generation starts. */
 public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
     /** Each generation has its own snapshot epochs and table ids, so that no request for a lost one reaches another. */
     private static final int IDS_PER_GENERATION = RecordOrigin.IDS_PER_GENERATION;
@@ -40,6 +40,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
     }
 
     public ResetResult applyOrder(RaftHost raft, ResetOrder order, ClusterMap map, long clusterMillis) {
+        // The new map keeps requesterKey, and would otherwise have no admin key.
         if (!map.accessKeys().containsValue(requesterKey)) {
             return ResetResult.KEY_REVOKED;
         }
@@ -52,7 +53,6 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                     0);
             return raft.resetShard(
                     order,
-                    List.of(requesterKey.computeRevocationHash()),
                     Set.of(),
                     List.of(
                             encodeCommand(new Command.FenceMap(map.version())),
@@ -71,12 +71,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         }
         byte[] changes = ItemChange.encodeAll(List.of(MetadataClient.createReplacement(newMap)), new ByteWriter(0));
         return raft.resetShard(
-                order,
-                newMap.accessKeys().values().stream()
-                        .map(AccessKey::computeRevocationHash)
-                        .toList(),
-                mapReset.findRemovedIds(map.topology()),
-                List.of(encodeCommand(new Command.Write(changes))));
+                order, mapReset.findRemovedIds(map.topology()), List.of(encodeCommand(new Command.Write(changes))));
     }
 
     private static boolean isMetadataOrder(ResetOrder order, ClusterMap map) {

@@ -24,27 +24,19 @@ public final class ResetCheck {
     private final RaftLoop loop;
     private final RaftGroup group;
     private final ResetOrder order;
-    private final List<Long> keyHashes;
     private final long nonce;
     private final long expiryNanos;
     private final Map<Integer, ResetReply> repliesByNodeId = new TreeMap<>();
 
-    /** For the queries to non-members, of whose replies only the revocation counts. */
-    private final long witnessNonce;
-
-    private final Map<Integer, Long> revocationVersionByNodeId = new TreeMap<>();
-
-    public ResetCheck(RaftGroup group, ResetOrder order, List<Long> keyHashes) {
+    public ResetCheck(RaftGroup group, ResetOrder order) {
         this.loop = group.loop;
         this.group = group;
         this.order = order;
-        this.keyHashes = keyHashes;
         this.nonce = loop.context.random().nextLong();
-        this.witnessNonce = ~nonce;
         this.expiryNanos = loop.context.clock().getNanos() + loop.settings.electionTimeoutNanos();
     }
 
-    public static ResetReply createReply(RaftGroup group, long nonce, List<Long> keyHashes) {
+    public static ResetReply createReply(RaftGroup group, long nonce) {
         return new ResetReply(
                 nonce,
                 group.getHighestKnownTerm(),
@@ -52,26 +44,18 @@ public final class ResetCheck {
                 group.log.getLastIndex(),
                 group.storage.getHardState().isIncomplete() || group.isObsolete(),
                 group.getNewestKnownConfiguration(),
-                group.loop.placement.getVersion(),
-                keyHashes.stream()
-                        .mapToLong(group.loop.witness::getRevocationVersion)
-                        .max()
-                        .orElse(0));
+                group.loop.placement.getVersion());
     }
 
     /** The source's replies expire, because a lost disk can return. */
-    public boolean isValidFor(ResetOrder otherOrder, List<Long> otherKeyHashes) {
+    public boolean isValidFor(ResetOrder otherOrder) {
         return order.equals(otherOrder)
-                && keyHashes.equals(otherKeyHashes)
                 && (order.sourceId() != loop.nodeId || loop.context.clock().getNanos() - expiryNanos < 0);
     }
 
     public void handleReply(int senderId, ResetReply reply) {
         if (reply.nonce() == nonce) {
             repliesByNodeId.put(senderId, reply);
-        }
-        if (reply.nonce() == nonce || reply.nonce() == witnessNonce) {
-            revocationVersionByNodeId.put(senderId, reply.revocationVersion());
         }
     }
 
@@ -82,13 +66,13 @@ public final class ResetCheck {
         }
         ResetReply source = repliesByNodeId.get(order.sourceId());
         if (source == null) {
-            return sendQueries(List.of(order.sourceId()), nonce);
+            return sendQueries(List.of(order.sourceId()));
         }
         return Generations.getGeneration(source.lastTerm()) == order.generation() ? null : ResetResult.SOURCE_NOT_RESET;
     }
 
     private @Nullable ResetResult pollMembers(Set<Integer> removedIds) {
-        handleReply(loop.nodeId, createReply(group, nonce, keyHashes));
+        handleReply(loop.nodeId, createReply(group, nonce));
         Configuration newest = repliesByNodeId.values().stream()
                 .map(ResetReply::configuration)
                 .reduce((first, second) -> second.isNewerThan(first) ? second : first)
@@ -100,26 +84,14 @@ public final class ResetCheck {
         missingIds.removeIf(hasLeft);
         missingIds.addAll(order.voters());
         missingIds.removeAll(repliesByNodeId.keySet());
-        List<Integer> missingWitnessIds = Arrays.stream(loop.placement.getRevocationWitnessIds(group.shard))
-                .boxed()
-                .filter(nodeId -> !revocationVersionByNodeId.containsKey(nodeId) && !missingIds.contains(nodeId))
-                .filter(hasLeft.negate())
-                .toList();
-        ResetResult witnessResult = sendQueries(missingWitnessIds, witnessNonce);
-        if (!missingIds.isEmpty()) {
-            return sendQueries(missingIds, nonce);
-        }
-        return missingWitnessIds.isEmpty() ? evaluateReplies(newest) : witnessResult;
+        return missingIds.isEmpty() ? evaluateReplies(newest) : sendQueries(missingIds);
     }
 
     private @Nullable ResetResult evaluateReplies(Configuration configuration) {
         if (repliesByNodeId.values().stream()
                 .anyMatch(reply -> reply.placementVersion() > loop.placement.getVersion())) {
-            // The newer map may lack the key that has signed the order.
+            // The new generation starts from the newest surviving map.
             return ResetResult.PENDING;
-        }
-        if (revocationVersionByNodeId.values().stream().anyMatch(version -> version > loop.placement.getVersion())) {
-            return ResetResult.REVOCATION_WITNESSED;
         }
         long highestTerm = repliesByNodeId.values().stream()
                 .mapToLong(ResetReply::term)
@@ -143,8 +115,8 @@ public final class ResetCheck {
                 : null;
     }
 
-    private ResetResult sendQueries(Collection<Integer> nodeIds, long queryNonce) {
-        nodeIds.forEach(nodeId -> group.sendMessage(nodeId, new RaftMessage.ResetQuery(queryNonce, keyHashes)));
+    private ResetResult sendQueries(Collection<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> group.sendMessage(nodeId, new RaftMessage.ResetQuery(nonce)));
         return nodeIds.stream().anyMatch(loop.peerStatus::isSuspected)
                 ? ResetResult.MEMBER_UNREACHABLE
                 : ResetResult.PENDING;

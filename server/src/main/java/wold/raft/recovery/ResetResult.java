@@ -5,10 +5,6 @@ public enum ResetResult {
     APPLIED("the order's effect is durable"),
     PENDING("the order must be repeated"),
     KEY_REVOKED("the access key of the order has been revoked"),
-    REVOCATION_WITNESSED(
-            "a witness file shows that the lost disks held a revocation of this access key or of a kept one;"
-                    + " keep fewer keys, use another admin key,"
-                    + " or, if none survives, stop every node and delete its witness file"),
     MEMBER_UNREACHABLE("a member that may hold commits does not answer"),
     MAJORITY_INTACT("a majority of its voters has intact disks"),
     SOURCE_BEHIND("another member has a longer log than SourceId"),

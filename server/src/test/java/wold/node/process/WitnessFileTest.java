@@ -11,7 +11,6 @@ import java.util.zip.CRC32C;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import wold.runtime.CommitWitness;
@@ -52,14 +51,20 @@ class WitnessFileTest {
     }
 
     @Test
-    @Timeout(60)
-    void storesARevocationBeforeTheIntervalEnds(@TempDir Path directory) throws Throwable {
-        Path path = directory.resolve("node.witness");
-        var file = new WitnessFile(path, directory.resolve("format2.witness"), 1);
-        file.witness.recordRevocation(5, 7);
-        assertSyncsFile(path, () -> file.writeAfterInterval(Long.MAX_VALUE, false));
-        assertThat(CommitWitness.decodeRecords(1, Files.readAllBytes(path)).getRevocationVersion(5))
-                .isEqualTo(7);
+    void opensAFileOfRelease030WithARevocation(@TempDir Path directory) throws IOException {
+        ByteBuffer records = ByteBuffer.allocate(128).putLong(0, 1).putLong(8, 7);
+        // The second record has a key hash and a map version.
+        records.putLong(64, 5).putLong(72, 9);
+        for (int offset = 0; offset < records.capacity(); offset += 64) {
+            var checksum = new CRC32C();
+            checksum.update(records.array(), offset, 60);
+            records.putInt(offset + 60, (int) checksum.getValue());
+        }
+        Path path = Files.write(directory.resolve("node.witness"), records.array());
+
+        new WitnessFile(path, directory.resolve("format2.witness"), 1).writeChanges(true);
+
+        assertThat(readIndex(path)).isEqualTo(7);
     }
 
     private static void assertSyncsFile(Path path, Executable action) throws Throwable {

@@ -452,7 +452,7 @@ class LostDisksTest {
     }
 
     private static ResetResult sendOrder(TestNode node, ResetOrder order) {
-        return node.host.resetShard(order, List.of(), Set.of(), List.of());
+        return node.host.resetShard(order, Set.of(), List.of());
     }
 
     private void commitWithout(int... stoppedNodeIds) {

@@ -10,7 +10,6 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +33,6 @@ import wold.placement.MapReset;
 import wold.placement.PlacementHost;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
-import wold.runtime.CommitWitness;
 import wold.simulation.RecordingClient;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
@@ -100,122 +98,6 @@ class LostHistoryTest {
 
         assertThat(driver.sendOrders(source, orders, new ShardReset(KEY, MapReset.DEFAULT)))
                 .containsExactly(ResetResult.KEY_REVOKED);
-    }
-
-    @Test
-    void refusesTheOrdersOfAKeyWhoseRevocationIsLost() {
-        addKey();
-        loseHistory(this::revokeKey, 0, 1);
-        assertRefusesRevokedKey();
-    }
-
-    @Test
-    void refusesToKeepAKeyWhoseRevocationIsWitnessed() {
-        addKey();
-        loseHistory(this::revokeKey, 0, 1);
-        SimulatedMachine source = cluster.listSite(SITE_C).get(1);
-        var reset = new ShardReset(
-                source.getProcess().getNode().getMap().accessKeys().get("simulation"),
-                MapReset.DEFAULT.withKeptKeyIds(List.of(KEY.id())));
-        assertThat(driver.sendOrders(
-                        source, List.of(driver.createPlan().orders().getLast()), reset))
-                .containsExactly(ResetResult.REVOCATION_WITNESSED);
-    }
-
-    @Test
-    void refusesTheOrdersOfAKeyWhoseRevocationOnlyNodesWithoutAMetadataReplicaWitnessed() {
-        addKey();
-        loseHistory(
-                () -> {
-                    revokeKey();
-                    for (int site : List.of(SITE_A, SITE_B)) {
-                        cluster.listSite(site).get(1).witness = new CommitWitness(cluster.settings.shardCount() + 1);
-                    }
-                },
-                0,
-                1);
-        assertRefusesRevokedKey();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "X13: no surviving disk or witness has the revocation",
-            withExceptions = AssertionError.class)
-    void refusesTheOrdersOfAKeyWhoseRevocationIsLostWithTheWitnesses() {
-        addKey();
-        loseHistory(
-                () -> {
-                    revokeKey();
-                    // The running processes keep writing to the previous witnesses.
-                    cluster.listMachines(machine -> machine.site != SITE_C)
-                            .forEach(machine -> machine.witness = new CommitWitness(cluster.settings.shardCount() + 1));
-                },
-                0,
-                1);
-        assertRefusesRevokedKey();
-    }
-
-    @Test
-    void refusesTheOrdersOfAKeyThatWasRevokedASecondBeforeAKill() {
-        assertRefusesKeyAfterKill(1_000);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "X13: a revocation is confirmed before any witness file has it",
-            withExceptions = AssertionError.class)
-    void refusesTheOrdersOfAKeyThatWasRevokedDirectlyBeforeAKill() {
-        assertRefusesKeyAfterKill(0);
-    }
-
-    /** A simulated witness has no file, so copies stand for the files, whose write ends 1 s after the revocation starts. */
-    private void assertRefusesKeyAfterKill(long killDelayMillis) {
-        addKey();
-        List<SimulatedMachine> machines = cluster.listMachines(machine -> machine.site != SITE_C);
-        var recordsByMachine = new HashMap<SimulatedMachine, byte[]>();
-        Runnable writeFiles =
-                () -> machines.forEach(machine -> recordsByMachine.put(machine, machine.witness.encodeRecords()));
-        loseHistory(
-                () -> {
-                    writeFiles.run();
-                    scenario.scheduler.scheduleTask(SECOND, writeFiles);
-                    revokeKey();
-                    scenario.scheduler.runFor(killDelayMillis * MILLISECOND);
-                    for (SimulatedMachine machine : machines) {
-                        Scenario.killMachine(machine);
-                        machine.witness = CommitWitness.decodeRecords(
-                                cluster.settings.shardCount() + 1, recordsByMachine.get(machine));
-                    }
-                },
-                0,
-                1);
-        assertRefusesRevokedKey();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "X13: the source does not ask a node that is missing from its map",
-            withExceptions = AssertionError.class)
-    void refusesTheOrdersOfAKeyWhoseRevocationOnlyAnAddedNodeWitnessed() {
-        addKey();
-        loseHistory(
-                () -> {
-                    SimulatedMachine addedMachine = cluster.addMachine(SITE_A);
-                    addedMachine.startProcess();
-                    scenario.waitUntil(
-                            "the added node has the key",
-                            () -> getKeyIds(addedMachine).contains(KEY.id()));
-                    revokeKey();
-                    scenario.waitUntil(
-                            "the added node has witnessed the revocation",
-                            () -> addedMachine.witness.getRevocationVersion(KEY.computeRevocationHash()) > 0);
-                    addedMachine.unmountDisk(true, 3_001 * MILLISECOND);
-                    cluster.listMachines(machine -> machine.site != SITE_C && !machine.equals(addedMachine))
-                            .forEach(machine -> machine.witness = new CommitWitness(cluster.settings.shardCount() + 1));
-                },
-                0,
-                1);
-        assertRefusesRevokedKey();
     }
 
     @Test
@@ -351,12 +233,6 @@ class LostHistoryTest {
         scenario.scheduler.runFor(SECOND);
         endIsolation.run();
         scenario.scheduler.runFor(5 * SECOND);
-    }
-
-    private void assertRefusesRevokedKey() {
-        List<ResetOrder> orders = List.of(driver.createPlan().orders().getLast());
-        assertThat(driver.sendOrders(cluster.listSite(SITE_C).get(1), orders, new ShardReset(KEY, MapReset.DEFAULT)))
-                .containsExactly(ResetResult.REVOCATION_WITNESSED);
     }
 
     private void resetShards() {

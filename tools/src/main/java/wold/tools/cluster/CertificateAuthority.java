@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -34,6 +35,8 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import wold.node.config.NodeConfig;
+import wold.node.tls.RecoveryAuthority;
 import wold.transport.netty.CertificateNames;
 
 /** The private certificate authority of one cluster, kept as two PEM files in the cluster's directory. */
@@ -114,6 +117,23 @@ final class CertificateAuthority {
                 outputDirectory,
                 CERTIFICATE_FILE + ".key",
                 KeyPurposeId.id_kp_serverAuth);
+    }
+
+    /** Signs with the cluster's authority. Without its key, signs with one for recoveries, which the first call creates. */
+    static synchronized byte[] signRecovery(Path clusterDirectory, byte[] content) {
+        Path directory = clusterDirectory;
+        if (Files.notExists(directory.resolve(CA_KEY_FILE))) {
+            directory = clusterDirectory.resolve(NodeConfig.RECOVERY_AUTHORITY_DIRECTORY);
+            if (Files.notExists(directory.resolve(CA_FILE))) {
+                createAuthority(directory, "recovery");
+            }
+        }
+        try {
+            return RecoveryAuthority.signContent(readAuthorityKey(directory), content);
+        } catch (GeneralSecurityException | IOException exception) {
+            throw new CommandException(
+                    "cannot sign with " + directory.resolve(CA_KEY_FILE) + ": " + exception, exception);
+        }
     }
 
     private static void issueCertificate(

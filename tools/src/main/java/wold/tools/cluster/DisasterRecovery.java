@@ -319,7 +319,7 @@ public final class DisasterRecovery {
                             || callNode(
                                             node,
                                             "ResetShards",
-                                            Map.of("Orders", orders, "MapReset", mapReset),
+                                            createSignedRequest(orders, mapReset),
                                             ResetShardsOperation.Reply.class)
                                     .map(reply -> reply.pendingCount() == 0)
                                     .orElseGet(() -> orders.stream()
@@ -327,6 +327,18 @@ public final class DisasterRecovery {
                                                     || order.voters().contains(node.id())));
                 })
                 .contains(false);
+    }
+
+    Map<String, Object> createSignedRequest(List<ResetOrder> orders, MapReset mapReset) {
+        byte[] content = new ResetShardsOperation.Request(orders, mapReset, null)
+                .encodeSignedContent(client.getClusterFile().accessKeyId());
+        return Map.of(
+                "Orders",
+                orders,
+                "MapReset",
+                mapReset,
+                "Signature",
+                CertificateAuthority.signRecovery(directory.getPath(), content));
     }
 
     private <T> List<T> callEachNode(Function<ClusterFile.Node, T> call) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.node.config.NodeConfig;
 import wold.node.recovery.ResetPlan;
+import wold.placement.MapReset;
 import wold.raft.recovery.ResetOrder;
 import wold.tools.Main;
 
@@ -181,6 +182,48 @@ class DisasterRecoveryTest {
         assertThat(client.callCluster("ListAccessKeys", Map.of()).findValuesAsString("AccessKeyId"))
                 .containsExactlyInAnyOrder(keptId, cluster.getClusterFile().accessKeyId());
         assertThat(hasLoggedFence()).isTrue();
+    }
+
+    @Test
+    void refusesTheOrdersOfAKeyWhoseRevocationIsLostWithTheWitnesses() throws IOException {
+        ClusterFile file = cluster.getClusterFile();
+        String revokedId = "WOLD0000000000000002";
+        String secret = client.callCluster(
+                        "CreateAccessKey", Map.of("AccessKeyId", revokedId, "DataRights", true, "AdminRights", true))
+                .findValuesAsString("SecretAccessKey")
+                .getFirst();
+        waitUntil(ClusterStatus::isSettled);
+        cluster.stopNode("c0");
+        client.callCluster("DeleteAccessKey", Map.of("AccessKeyId", revokedId));
+        for (String name : List.of("a0", "b0")) {
+            cluster.killNode(name);
+            Files.delete(NodeConfig.readFile(cluster.getConfigFile(name)).getWitnessFile());
+        }
+        swapDisks("original", null, "a0", "b0");
+        cluster.startNode("c0");
+        waitForOutage("a0 cannot prove that every commit survives");
+        var recovery = new DisasterRecovery(new ClusterDirectory(directory), client);
+        List<ResetOrder> orders = List.of(recovery.createPlan().orders().getLast());
+        Map<String, Object> signedRequest = recovery.createSignedRequest(orders, MapReset.DEFAULT);
+        var alteredRequest = new HashMap<>(signedRequest);
+        alteredRequest.put("MapReset", MapReset.DEFAULT.withKeptKeyIds(List.of(revokedId)));
+
+        try (var revokedClient = new AdminClient(new ClusterFile(
+                revokedId,
+                secret,
+                file.region(),
+                null,
+                null,
+                List.of(file.nodes().getLast()),
+                List.of()))) {
+            for (Map<String, Object> request : List.of(Map.<String, Object>of("Orders", orders), signedRequest)) {
+                assertThatThrownBy(() -> revokedClient.callCluster("ResetShards", request))
+                        .hasMessageContaining("needs the Signature");
+            }
+        }
+        assertThatThrownBy(() -> client.callCluster("ResetShards", alteredRequest))
+                .hasMessageContaining("needs the Signature");
+        assertThat(runRecovery("--skip-token-wait")).isZero();
     }
 
     @Test
