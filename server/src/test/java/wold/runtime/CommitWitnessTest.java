@@ -7,7 +7,6 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class CommitWitnessTest {
-    private CommitWitness witness = new CommitWitness(1);
 
     @Test
     void decodesARecordWithTheConversionHistoryOfDataFormat3() {
