@@ -205,7 +205,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [X10](bugs/x10-expired-authority.md): A node starts with an expired authority.
 - [X11](bugs/x11-haproxy-host-name.md): The HAProxy example checks no host name.
 - [X12](bugs/x12-device-error-selects-old-map.md): A device error at a start selected an older cluster map.
-- [X13](bugs/x13-revoked-key-resets-shards.md): A revoked key could reset shards (partly fixed).
+- [X13](bugs/x13-revoked-key-resets-shards.md): A revoked key could reset shards.
 - [X15](bugs/x15-removed-node-joins.md): A node that was removed before it joined could join later.
 - [X16](bugs/x16-key-revoked-before-upgrade.md): A key that 0.2.0 had revoked worked after the upgrade.
 - [X17](bugs/x17-admin-reads-item-keys.md): An admin key read the item keys of recent transactions.

@@ -33,7 +33,7 @@ version that any node has, and keeps only the signing key and those of `--keep-k
 have lost the revocation's own. This replaces the controller's minimum map version. `LostHistoryTest.doesNotReviveAKeyWhoseRevocationIsLost`
 and `fencesTheMapOfARevokedKeyAgain` fail without it; `DisasterRecoveryTest.revokesEveryKeyThatTheOperatorDoesNotKeep` runs the command.
 
-**Limits.** Until the operator recovers, such an admin key can order the recovery itself ([X13](x13-revoked-key-resets-shards.md)). A map that is in
+**Limits.** A map that is in
 the surviving log, but that no surviving node had received, is lost too.
 
 ## `cluster recover` applies a token twice

@@ -1,10 +1,23 @@
-# X13: a revoked key could reset shards (partly fixed)
+# X13: a revoked key could reset shards 
 
 **Found by** a review of the fix of [X2](x2-revoked-keys.md), and confirmed in the simulator.
 
 **Cause.** `ResetShards` checked only the cached map. A site that was away during a revocation is also the one whose replicas survive.
 
-**Fix.** An order for a data shard waits for a strong read of the map, so `cluster recover` resets the metadata group first. The source of any order also
+**Fix.** Each order carries a signature of the certificate authority's key, or of an authority whose certificate the operator has put beside `cluster.toml`.
+Neither is cluster state, so no lost disk can change who holds it. The signature covers the orders, the kept keys and the requester's key id.
+The witnesses' revocation lists, their queries and their tests are deleted. Witness files of 0.3.0 still open.
+
+**Tests.** `DisasterRecoveryTest.refusesTheOrdersOfAKeyWhoseRevocationIsLostWithTheWitnesses` was expected to fail in the simulator, and now runs on real processes.
+No record of the revocation survives in it, so it includes the cases of a kill and of an added node. `RecoverySignatureTest` covers a foreign authority.
+
+**Cost.** `--keep-key` is unchecked.
+
+## Earlier fixes, which checked the access key
+
+The tests and gaps below describe release 0.3.0.
+
+**First fix.** An order for a data shard waits for a strong read of the map, so `cluster recover` resets the metadata group first. The source of any order also
 waits until it has the newest map that a member of the shard reports. The key must be in that map.
 
 **Second fix.** The witnesses usually outlive the data disks. Each now records the last 1,024 revocations of admin keys, and the source refuses a key that
