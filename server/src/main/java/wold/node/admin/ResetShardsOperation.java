@@ -40,14 +40,15 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
         public Request {
             orders = List.copyOf(orders);
         }
+    }
 
-        /** Includes {@code requesterKeyId}, because that key stays valid after the recovery. */
-        public byte[] encodeSignedContent(String requesterKeyId) {
-            return OperatorApi.MAPPER
-                    .writer()
-                    .with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-                    .writeValueAsBytes(Arrays.asList("ResetShards", requesterKeyId, orders, mapReset));
-        }
+    /** Includes {@code requesterKeyId}, because that key stays valid after the recovery. */
+    public static byte[] encodeSignedContent(
+            String requesterKeyId, List<ResetOrder> orders, @Nullable MapReset mapReset) {
+        return OperatorApi.MAPPER
+                .writer()
+                .with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                .writeValueAsBytes(Arrays.asList("ResetShards", requesterKeyId, orders, mapReset));
     }
 
     /** The caller repeats the request until {@code pendingCount} is 0. */
@@ -77,7 +78,9 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
                 throw new IllegalArgumentException("expected a JSON object");
             }
             if (request.signature() == null
-                    || !authority.hasSigned(request.encodeSignedContent(requesterKey.id()), request.signature())) {
+                    || !authority.hasSigned(
+                            encodeSignedContent(requesterKey.id(), request.orders(), request.mapReset()),
+                            request.signature())) {
                 callback.accept(ApiError.ACCESS_DENIED.toResponse(
                         "A recovery needs the Signature of a certificate authority that this node trusts."
                                 + " Run `wold cluster recover` in the directory with ca-key.pem. Without that key, copy the command's "

@@ -330,8 +330,8 @@ public final class DisasterRecovery {
     }
 
     Map<String, Object> createSignedRequest(List<ResetOrder> orders, MapReset mapReset) {
-        byte[] content = new ResetShardsOperation.Request(orders, mapReset, null)
-                .encodeSignedContent(client.getClusterFile().accessKeyId());
+        byte[] content =
+                ResetShardsOperation.encodeSignedContent(client.getClusterFile().accessKeyId(), orders, mapReset);
         return Map.of(
                 "Orders",
                 orders,
