@@ -5,8 +5,7 @@ import wold.runtime.Invariants;
 
 /**
  * An off-heap linear-probing table from a token to the offset of its newest record. Nothing is ever deleted: a slot
- * that points below the queue's head is stale, and the ledger replaces the whole index when it is full. A record that had
- * expired before its token's next one keeps a later slot of the probe sequence.
+ * that points below the queue's head is stale, and the ledger replaces the whole index when it is full.
  */
 final class TokenIndex {
     static final long NOT_FOUND = -1;
@@ -18,7 +17,6 @@ final class TokenIndex {
     private final WordQueue records;
     private final long[] pageAddresses;
     private final int slotCount;
-    private final long retentionMillis;
     private final long baseOffset;
     /** A slot holds {@code offset - baseOffset} under this mask and hash bits above it; 0 is an empty slot. */
     private final int offsetMask;
@@ -31,14 +29,13 @@ final class TokenIndex {
     private int prefetchSum;
 
     /** Creates an empty index with room for the queue's {@code recordCount} records and about as many more. */
-    TokenIndex(LedgerPagePool pool, WordQueue records, long recordCount, long retentionMillis) {
+    TokenIndex(LedgerPagePool pool, WordQueue records, long recordCount) {
         long wordCount = records.getTail() - records.getHead();
         if (wordCount >= Integer.MAX_VALUE / 2) {
             throw Invariants.createViolation("one shard's ledger has wordCount=%d, above the index limit", wordCount);
         }
         this.pool = pool;
         this.records = records;
-        this.retentionMillis = retentionMillis;
         pageAddresses = new long[computePageCount(recordCount)];
         for (int page = 0; page < pageAddresses.length; page++) {
             pageAddresses[page] = pool.allocatePage();
@@ -90,16 +87,6 @@ final class TokenIndex {
         return readOffset(findSlotIndex(tokenHigh, tokenLow, getHomeIndex(tokenLow)));
     }
 
-    /** Returns the lowest offset among the token's newest record and those that expired before a newer one. */
-    long findOldestOffset(long tokenHigh, long tokenLow) {
-        int index = findSlotIndex(tokenHigh, tokenLow, getHomeIndex(tokenLow));
-        long oldestOffset = readOffset(index);
-        for (; readOffset(index) != NOT_FOUND; index = findSlotIndex(tokenHigh, tokenLow, getNextIndex(index))) {
-            oldestOffset = Math.min(oldestOffset, readOffset(index));
-        }
-        return oldestOffset;
-    }
-
     private long readOffset(int index) {
         int slot = UnsafeApi.getInt(getSlotAddress(index));
         return slot == 0 ? NOT_FOUND : baseOffset + (slot & offsetMask);
@@ -111,15 +98,6 @@ final class TokenIndex {
         long tokenHigh = records.getWord(offset);
         int index = findSlotIndex(tokenHigh, tokenLow, getHomeIndex(tokenLow));
         long address = getSlotAddress(index);
-        long previousOffset = readOffset(index);
-        if (previousOffset != NOT_FOUND
-                && TokenLedger.getExpiryMillis(records, previousOffset) + retentionMillis
-                        <= TokenLedger.getExpiryMillis(records, offset)) {
-            while (UnsafeApi.getInt(getSlotAddress(index)) != 0) {
-                index = getNextIndex(index);
-            }
-            UnsafeApi.putInt(getSlotAddress(index), UnsafeApi.getInt(address));
-        }
         usedSlotCount++;
         UnsafeApi.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
     }

@@ -176,7 +176,7 @@ class ArrivalStampTest {
     }
 
     @Test
-    void passesDateAndDelaySinceTheHandshakeToDatabase() throws IOException {
+    void passesSignatureDateToDatabase() throws IOException {
         Socket socket = openSocket();
         // The listener accepts connections in order.
         assertServesNewConnection();
@@ -184,20 +184,6 @@ class ArrivalStampTest {
         sendWrite(socket);
         assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
         assertThat(fixture.database.boundResendContext.signedSeconds()).isEqualTo(fixture.getWallMillis() / 1000);
-        assertThat(fixture.database.boundResendContext.delayMillis()).isBetween(29_500L, 30_500L);
-    }
-
-    @Test
-    void countsNoDelayBeforeAnUnsignedRequest() throws IOException {
-        Socket socket = openSocket();
-        for (int tickCount : new int[] {0, 200}) {
-            runTicks(tickCount, 250);
-            socket.getOutputStream().write("GET /absent HTTP/1.1\r\nhost: wold\r\n\r\n".getBytes(UTF_8));
-            assertThat(readResponse(socket)).startsWith("HTTP/1.1 404");
-        }
-        sendWrite(socket);
-        assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
-        assertThat(fixture.database.boundResendContext.delayMillis()).isZero();
     }
 
     @Test

@@ -209,7 +209,7 @@ class TokenLedgerTest {
     }
 
     @Test
-    void findsAnExpiredRecordBehindNewerOnesUntilItIsDiscarded() {
+    void findsTheNewestRecordOfATokenWhileOlderOnesExpire() {
         Random random = new Random(1);
         List<Digest> tokens =
                 Stream.generate(() -> createDigest(random)).limit(5_000).toList();
@@ -220,17 +220,16 @@ class TokenLedgerTest {
             }
             ledger.advanceClock(version == 0 ? 0 : RETENTION_MILLIS);
         }
-        assertVersions(tokens, 1, 3);
+        assertVersions(tokens, 3);
         ledger.saveChunks();
         restartLedger();
-        assertVersions(tokens, 1, 3);
+        assertVersions(tokens, 3);
         ledger.advanceClock(2 * RETENTION_MILLIS);
-        assertVersions(tokens, 3, 3);
+        assertVersions(tokens, 3);
     }
 
-    private void assertVersions(List<Digest> tokens, int oldestVersion, int newestVersion) {
+    private void assertVersions(List<Digest> tokens, int newestVersion) {
         for (Digest token : tokens) {
-            assertThat(ledger.findOldestEntry(token).payload().low()).isEqualTo(oldestVersion);
             assertThat(ledger.findEntry(token).payload().low()).isEqualTo(newestVersion);
         }
     }

@@ -32,7 +32,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpServer server;
     private final Channel channel;
     private final ConnectionStamp stamp;
-    private final DelayEstimator delayEstimator;
+
     private @Nullable Protocol protocol;
     private boolean flushScheduled;
     private boolean flushesAfterWrite;
@@ -66,7 +66,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.server = server;
         this.channel = channel;
         this.stamp = stamp;
-        delayEstimator = new DelayEstimator(stamp.getMillis());
+
         progressNanos = server.getNanos();
     }
 
@@ -116,10 +116,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             isShutdownAnnounced = true;
             protocol.announceShutdown();
         }
-    }
-
-    DelayEstimator getDelayEstimator() {
-        return delayEstimator;
     }
 
     long getArrivalMillis() {

@@ -1,6 +1,7 @@
 package wold.transaction.coordinator;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
@@ -47,7 +48,7 @@ public final class TokenRequests {
             }
             return;
         }
-        LedgerEntry entry = findSubmitEntry(leader, submit);
+        LedgerEntry entry = tokens.findEntry(leader, submit.token());
         if (entry == null) {
             startAttempt(leader, caller, submit, null);
             return;
@@ -60,7 +61,14 @@ public final class TokenRequests {
         if (outcome instanceof Outcome.Abandoned(Position abandonedAttempt)) {
             startAttempt(leader, caller, submit, abandonedAttempt);
         } else {
-            tokens.replayEntry(leader, caller, submit.token(), entry, submit.resendContext(), submit.operations());
+            tokens.replayEntry(
+                    leader,
+                    caller,
+                    submit.token(),
+                    entry,
+                    submit.resendContext(),
+                    submit.operations(),
+                    tokens.limitToWindow(leader, entry, submit.resendContext()));
         }
     }
 
@@ -73,20 +81,6 @@ public final class TokenRequests {
         } else {
             attempt.leader.sendReply(caller, refusal);
         }
-    }
-
-    /** A revocation after the expiry of a commit does not hide that commit from a resend that left before the expiry. */
-    private @Nullable LedgerEntry findSubmitEntry(ShardLeader leader, Request.Submit submit) {
-        ResendContext context = submit.resendContext();
-        LedgerEntry entry = tokens.findEntry(leader, submit.token(), context);
-        if (entry == null || !(decodeInlineOutcome(entry) instanceof Outcome.Final(Result.Revoked _))) {
-            return entry;
-        }
-        LedgerEntry oldest = tokens.findOldestEntry(leader, submit.token(), context);
-        boolean isResendOfCommit = oldest != null
-                && decodeInlineOutcome(oldest) instanceof Outcome.Final(Result.Committed _)
-                && hasPayload(submit, oldest.payload());
-        return isResendOfCommit ? oldest : entry;
     }
 
     public void handleDescribe(ShardLeader leader, Caller caller, Request.Describe describe) {
@@ -108,7 +102,7 @@ public final class TokenRequests {
             }
             return;
         }
-        LedgerEntry entry = tokens.findEntry(leader, token, context);
+        LedgerEntry entry = tokens.findEntry(leader, token);
         Outcome outcome = entry == null ? null : decodeInlineOutcome(entry);
         if (entry == null || outcome instanceof Outcome.Abandoned) {
             recordCancellation(leader, caller, token, TailTokens.NO_PAYLOAD, new Result.Revoked(), context);
@@ -117,7 +111,7 @@ public final class TokenRequests {
         } else if (outcome instanceof Outcome.Final(Result result) && !outcome.isCommitted()) {
             recordCancellation(leader, caller, token, entry.payload(), result, context);
         } else {
-            tokens.replayEntry(leader, caller, token, entry, context, List.of());
+            tokens.replayEntry(leader, caller, token, entry, context, List.of(), UnaryOperator.identity());
         }
     }
 
@@ -130,7 +124,7 @@ public final class TokenRequests {
             return;
         }
         tokens.readSpilledResult(leader, caller, token, entry, result -> {
-            if (leader.isServing() && entry.equals(tokens.findEntry(leader, token, context))) {
+            if (leader.isServing() && entry.equals(tokens.findEntry(leader, token))) {
                 recordCancellation(leader, caller, token, entry.payload(), result, context);
             } else {
                 // The term ended, or the entry expired or was replaced, during the read.
@@ -185,9 +179,9 @@ public final class TokenRequests {
             joinAttempt(attempt, caller, context, List.of());
             return true;
         }
-        LedgerEntry entry = tokens.findEntry(leader, token, context);
+        LedgerEntry entry = tokens.findEntry(leader, token);
         if (entry != null && !(decodeInlineOutcome(entry) instanceof Outcome.Abandoned)) {
-            tokens.replayEntry(leader, caller, token, entry, context, List.of());
+            tokens.replayEntry(leader, caller, token, entry, context, List.of(), UnaryOperator.identity());
             return true;
         }
         return false;

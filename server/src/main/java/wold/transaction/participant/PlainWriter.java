@@ -72,14 +72,14 @@ public final class PlainWriter {
         Digest freeKey = null;
         if (id != null) {
             for (Digest key : id.listLedgerKeys(payload).reversed()) {
-                LedgerEntry entry = tokens.findEntry(leader, key, write.resendContext());
+                LedgerEntry entry = tokens.findEntry(leader, key);
                 if (entry == null) {
                     freeKey = key;
                 } else if (id.matchesEntry(payload, entry.payload())) {
                     Digest firstAttemptPayload = entry.payload();
                     if (id.isOvertakenBy(payload, entry.payload())) {
                         Digest claimKey = WriteId.getClaimKey(key, payload);
-                        LedgerEntry claim = tokens.findEntry(leader, claimKey, write.resendContext());
+                        LedgerEntry claim = tokens.findEntry(leader, claimKey);
                         if (claim == null) {
                             claimRetry(leader, caller, write, claimKey, id.addNonce(payload));
                             return;
@@ -93,16 +93,11 @@ public final class PlainWriter {
                         }
                         firstAttemptPayload = claim.payload();
                     }
+                    UnaryOperator<Result> convertOutcome = id.isCopyOf(payload, firstAttemptPayload)
+                            ? PlainWriter::refuseCopy
+                            : tokens.limitToWindow(leader, entry, write.resendContext());
                     tokens.replayEntry(
-                            leader,
-                            caller,
-                            key,
-                            entry,
-                            write.resendContext(),
-                            List.of(operation),
-                            id.isCopyOf(payload, firstAttemptPayload)
-                                    ? PlainWriter::refuseCopy
-                                    : UnaryOperator.identity());
+                            leader, caller, key, entry, write.resendContext(), List.of(operation), convertOutcome);
                     return;
                 }
             }

@@ -10,15 +10,14 @@ import wold.ledger.RecordOrigin;
  * What decides whether a ledger record of a request's token still answers that request.
  *
  * @param signedSeconds the date of the signature, by the client's clock
- * @param delayMillis by how much the request's time in the network exceeded the transfer timeout, as far as its connection shows
  * @param deletionCount the table deletions of the catalog that resolved the request's tables, or of a later one
  * @param restorePoints those that are present among the tables that the request may have written
  */
-public record ResendContext(long signedSeconds, long delayMillis, int deletionCount, List<RestorePoint> restorePoints) {
-    public static final ResendContext UNSIGNED = new ResendContext(RecordOrigin.UNSIGNED, 0);
+public record ResendContext(long signedSeconds, int deletionCount, List<RestorePoint> restorePoints) {
+    public static final ResendContext UNSIGNED = new ResendContext(RecordOrigin.UNSIGNED);
 
-    public ResendContext(long signedSeconds, long delayMillis) {
-        this(signedSeconds, delayMillis, 0, List.of());
+    public ResendContext(long signedSeconds) {
+        this(signedSeconds, 0, List.of());
     }
 
     public ResendContext withRestorePoints(int newDeletionCount, List<RestorePoint> newRestorePoints) {
@@ -32,7 +31,7 @@ public record ResendContext(long signedSeconds, long delayMillis, int deletionCo
                 break;
             }
         }
-        return new ResendContext(signedSeconds, delayMillis, newDeletionCount, presentPoints);
+        return new ResendContext(signedSeconds, newDeletionCount, presentPoints);
     }
 
     /** Returns the origin for the request's own record. {@code epoch} is its {@link RecordOrigin#getEpoch}. */
@@ -47,15 +46,12 @@ public record ResendContext(long signedSeconds, long delayMillis, int deletionCo
     }
 
     void writeTo(ByteWriter writer) {
-        writer.writeLong(signedSeconds).writeVarint(delayMillis).writeVarint(deletionCount);
+        writer.writeLong(signedSeconds).writeVarint(deletionCount);
         FieldCodec.writeList(writer, restorePoints, (target, restorePoint) -> restorePoint.writeTo(target));
     }
 
     static ResendContext readFrom(ByteReader reader) {
         return new ResendContext(
-                reader.readLong(),
-                reader.readVarlong(),
-                reader.readVarint(),
-                FieldCodec.readList(reader, RestorePoint::readFrom));
+                reader.readLong(), reader.readVarint(), FieldCodec.readList(reader, RestorePoint::readFrom));
     }
 }

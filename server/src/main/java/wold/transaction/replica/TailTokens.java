@@ -50,24 +50,19 @@ public final class TailTokens {
         retentionMillis = services.settings.tokenRetentionMillis();
     }
 
-    /** Returns an expired entry only to a request that may have been sent before the expiry. */
-    public @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token, ResendContext context) {
+    /** Returns the newest entry of {@code token}. Only that of a node's own request ends with its expiry. */
+    public @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token) {
         UnappliedRecord unapplied = findUnapplied(leader, token);
-        return filterExpiredEntry(
-                leader, unapplied != null ? unapplied.entry : leader.ledger.findEntry(token), context);
+        LedgerEntry entry = unapplied != null ? unapplied.entry : leader.ledger.findEntry(token);
+        return entry != null && entry.origin().isUnsigned() && isExpired(leader, entry) ? null : entry;
     }
 
-    /** Like {@link #findEntry}, for the applied entry of {@link TokenLedger#findOldestEntry}. */
-    public @Nullable LedgerEntry findOldestEntry(ShardLeader leader, Digest token, ResendContext context) {
-        return filterExpiredEntry(leader, leader.ledger.findOldestEntry(token), context);
+    private static boolean isExpired(ShardLeader leader, LedgerEntry entry) {
+        return leader.ledger.getClockMillis() >= entry.expiryMillis();
     }
 
-    private @Nullable LedgerEntry filterExpiredEntry(
-            ShardLeader leader, @Nullable LedgerEntry entry, ResendContext context) {
-        boolean isValid = entry != null
-                && (leader.ledger.getClockMillis() - context.delayMillis() < entry.expiryMillis()
-                        || entry.origin().mayBeWithinWindow(context.signedSeconds(), retentionMillis));
-        return isValid ? entry : null;
+    private static boolean hasApplied(Result outcome) {
+        return outcome instanceof Result.Committed || outcome instanceof Result.Written;
     }
 
     /** Appends a final result, together with the encoded item changes that it reports, and returns the index. */
@@ -104,18 +99,17 @@ public final class TailTokens {
         return context.mayBeReverted(origin) ? new Result.Refused(Result.Cause.MAYBE_REVERTED) : null;
     }
 
-    /** Sends the outcome of {@code entry}, which must be final, to a request with {@code context} and {@code operations}. */
-    public void replayEntry(
-            ShardLeader leader,
-            Caller caller,
-            Digest token,
-            LedgerEntry entry,
-            ResendContext context,
-            List<Operation> operations) {
-        replayEntry(leader, caller, token, entry, context, operations, UnaryOperator.identity());
+    /**
+     * Returns the conversion of an outcome for a write with {@code context}. One that is late both by age and by date is
+     * either a delayed resend or a reuse of the token, and a refusal is true for both.
+     */
+    public UnaryOperator<Result> limitToWindow(ShardLeader leader, LedgerEntry entry, ResendContext context) {
+        return isExpired(leader, entry) && !entry.origin().mayBeWithinWindow(context.signedSeconds(), retentionMillis)
+                ? outcome -> new Result.Duplicate(hasApplied(outcome), true)
+                : UnaryOperator.identity();
     }
 
-    /** Sends the result of {@code convertOutcome} in place of the outcome. */
+    /** Sends the converted outcome of {@code entry}, which must be final, to a request with {@code context} and {@code operations}. */
     public void replayEntry(
             ShardLeader leader,
             Caller caller,
@@ -125,10 +119,9 @@ public final class TailTokens {
             List<Operation> operations,
             UnaryOperator<Result> convertOutcome) {
         Result replayRefusal = findReplayRefusal(leader, entry.origin(), context, operations);
-        UnaryOperator<Result> createReply = result ->
-                replayRefusal != null && (result instanceof Result.Committed || result instanceof Result.Written)
-                        ? replayRefusal
-                        : admission.admitReplay(convertOutcome.apply(result));
+        UnaryOperator<Result> createReply = result -> replayRefusal != null && hasApplied(result)
+                ? replayRefusal
+                : admission.admitReplay(convertOutcome.apply(result));
         if (entry.outcome() != null) {
             // A reply that waits for a commit is charged to the write budget.
             Refusal refusal = entry.outcomeLength() > TokenLedger.MAX_INLINE_BYTES && !isCommitted(leader, token)

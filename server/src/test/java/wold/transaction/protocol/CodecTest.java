@@ -31,7 +31,7 @@ class CodecTest {
     private static final Request.Range RANGE = new Request.Range(new KeyRange(KEY, VALUE), true, 5, 6, false);
 
     private static final ResendContext CONTEXT =
-            new ResendContext(1L << 31, 45_000, 11, List.of(RestorePoint.NONE, new RestorePoint(2, 7, 3, 9)));
+            new ResendContext(1L << 31, 11, List.of(RestorePoint.NONE, new RestorePoint(2, 7, 3, 9)));
 
     private static final List<Message> MESSAGES = List.of(
             createCall(new Request.Submit(

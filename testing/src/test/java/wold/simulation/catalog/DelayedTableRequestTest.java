@@ -408,7 +408,7 @@ class DelayedTableRequestTest {
     }
 
     private void signRequests(long signedSeconds, String invocationId) {
-        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, 0);
+        api.resendContext = new ResendContext(START_SECONDS + signedSeconds);
         api.invocationId = invocationId;
     }
 

@@ -57,24 +57,15 @@ class DelayedResendTest {
     @CsvSource({"0, 120", "300, 600", "-200, 100"})
     void appliesOnceIfNetworkDelaysResendWhileItsSignatureIsValid(int skewSeconds, int delaySeconds) {
         sendFirstWrites(skewSeconds);
-        sendWrites(599 + delaySeconds, 599 + skewSeconds, 0);
+        sendWrites(599 + delaySeconds, 599 + skewSeconds);
         assertWriteCounts(1);
     }
 
-    @Test
-    void appliesOnceIfOnlyTheConnectionShowsTheDelay() {
-        sendFirstWrites(-200);
-        sendWrites(699, 599, 80_000);
-        assertWriteCounts(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "L34: behind a proxy, a resend by a host whose clock is ahead is identical to a reuse",
-            withExceptions = AssertionError.class)
-    void appliesOnceIfAProxyDelaysTheResendOfAnotherHost() {
-        sendFirstWrites(-100);
-        sendWrites(699, 599, 0);
+    @ParameterizedTest
+    @ValueSource(ints = {-100, -200})
+    void appliesOnceIfAProxyDelaysTheResendOfAnotherHost(int skewSeconds) {
+        sendFirstWrites(skewSeconds);
+        assertWritesRefused(699, 599);
         assertWriteCounts(1);
     }
 
@@ -212,28 +203,28 @@ class DelayedResendTest {
     void replaysACommitToADelayedResendAfterALateCancellation() {
         sendFirstWrites(0);
         scenario.scheduler.runFor(650 * SECOND);
-        api.resendContext = new ResendContext(START_SECONDS + 650, 0);
+        api.resendContext = new ResendContext(START_SECONDS + 650);
         for (int count = 0; count < 2; count++) {
             assertThat(api.sendRequest("CancelTransaction", "{'ClientRequestToken':'token'}")
-                            .path("Revoked")
-                            .asBoolean())
-                    .isTrue();
+                            .path("Status")
+                            .asString())
+                    .isEqualTo("COMMITTED");
         }
-        sendWrites(660, 599, 0);
-        api.resendContext = new ResendContext(START_SECONDS + 660, 0);
-        assertThat(SimulatedApi.getErrorType(api.sendRequest("TransactWriteItems", TRANSACTION)))
-                .as("a reuse of the revoked token")
-                .isEqualTo("TransactionCanceledException");
+        sendWrites(660, 599);
+        assertWritesRefused(661, 661);
         assertWriteCounts(1);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {-300, 300})
-    void appliesATokenAgainThatIsReusedAfterItsWindow(int skewSeconds) {
+    void refusesAReusedTokenUntilItsRecordIsDiscarded(int skewSeconds) {
         sendFirstWrites(skewSeconds);
-        sendWrites(650, 650 + skewSeconds, 0);
+        assertWritesRefused(650, 650 + skewSeconds);
+        assertWritesRefused(1_260, 1_260 + skewSeconds);
+        assertWriteCounts(1);
+        sendWrites(1_320, 1_320 + skewSeconds);
         assertWriteCounts(2);
-        sendWrites(1_400, 1_249 + skewSeconds, 0);
+        sendWrites(2_070, 1_919 + skewSeconds);
         assertWriteCounts(2);
     }
 
@@ -271,13 +262,28 @@ class DelayedResendTest {
     private void sendFirstWrites(int skewSeconds) {
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
         startNanos = scenario.scheduler.getNanos();
-        sendWrites(0, skewSeconds, 0);
+        sendWrites(0, skewSeconds);
     }
 
-    private void sendWrites(int arrivalSeconds, int signedSeconds, int delayMillis) {
+    private void prepareWrites(int arrivalSeconds, int signedSeconds) {
         scenario.scheduler.runFor(startNanos + arrivalSeconds * SECOND - scenario.scheduler.getNanos());
-        api.resendContext = new ResendContext(START_SECONDS + signedSeconds, delayMillis);
+        api.resendContext = new ResendContext(START_SECONDS + signedSeconds);
         api.invocationId = "call";
+    }
+
+    private void assertWritesRefused(int arrivalSeconds, int signedSeconds) {
+        prepareWrites(arrivalSeconds, signedSeconds);
+        assertThat(List.of(
+                        api.sendRequest("UpdateItem", UPDATE.formatted("plain")),
+                        api.sendRequest("TransactWriteItems", TRANSACTION)))
+                .allSatisfy(response -> {
+                    assertThat(SimulatedApi.getErrorType(response)).isEqualTo("DuplicateRequestException");
+                    assertThat(response.get("Outcome").asString()).isEqualTo("COMMITTED");
+                });
+    }
+
+    private void sendWrites(int arrivalSeconds, int signedSeconds) {
+        prepareWrites(arrivalSeconds, signedSeconds);
         api.sendSuccessfulRequest("UpdateItem", UPDATE.formatted("plain"));
         api.sendSuccessfulRequest("TransactWriteItems", TRANSACTION);
     }
