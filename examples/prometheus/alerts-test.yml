@@ -10,7 +10,8 @@ tests:
       - {series: 'wold_ready{job="wold",instance="a0"}', values: '1x30'}
       - {series: 'process_start_time_seconds{job="wold",instance="a0"}', values: '0x30'}
       - {series: 'wold_storage_refuses_writes{job="wold",instance="a0"}', values: '0x30'}
-      - {series: 'wold_disk_free_bytes{job="wold",instance="a0"}', values: '1000000-100x30'}
+      - {series: 'wold_disk_free_bytes{job="wold",instance="a0"}', values: '1000000000-150000x30'}
+      - {series: 'wold_write_buffer_bytes{job="wold",instance="a0"}', values: '200000000x30'}
       - {series: 'wold_requests_total{result="success",job="wold",instance="a0"}', values: '0+1000x30'}
       - {series: 'wold_requests_total{result="server_error",job="wold",instance="a0"}', values: '0+5x30'}
       - {series: 'wold_requests_total{result="throttled",job="wold",instance="a0"}', values: '0+5x30'}
@@ -31,7 +32,8 @@ tests:
       - {series: 'wold_ready{job="wold",instance="a0"}', values: '0x30'}
       - {series: 'process_start_time_seconds{job="wold",instance="a0"}', values: '0+60x30'}
       - {series: 'wold_storage_refuses_writes{job="wold",instance="a0"}', values: '1x30'}
-      - {series: 'wold_disk_free_bytes{job="wold",instance="a0"}', values: '1000000-1000x30'}
+      - {series: 'wold_disk_free_bytes{job="wold",instance="a0"}', values: '1000000000-200000x30'}
+      - {series: 'wold_write_buffer_bytes{job="wold",instance="a0"}', values: '200000000x30'}
       - {series: 'wold_requests_total{result="success",job="wold",instance="a0"}', values: '0+1000x30'}
       - {series: 'wold_requests_total{result="server_error",job="wold",instance="a0"}', values: '0+20x30'}
       - {series: 'wold_requests_total{result="throttled",job="wold",instance="a0"}', values: '0+20x30'}
@@ -83,7 +85,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: wold, instance: a0}
             exp_annotations:
-              summary: At the current rate the disk is full within 24 hours.
+              summary: At the current rate the node refuses writes for lack of disk space within 24 hours.
       - alertname: WoldServerErrors
         eval_time: 20m
         exp_alerts:

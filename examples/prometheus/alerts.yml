@@ -38,11 +38,12 @@ groups:
         annotations:
           summary: The disk is full, or checkpoints lag. Free space or add nodes.
       - alert: WoldDiskFilling
-        expr: predict_linear(wold_disk_free_bytes[6h], 24 * 3600) < 0
+        # A node refuses writes below its reserve of 512 MiB plus its write buffers.
+        expr: predict_linear(wold_disk_free_bytes[6h], 24 * 3600) < 512 * 2^20 + max_over_time(wold_write_buffer_bytes[6h])
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: At the current rate the disk is full within 24 hours.
+          summary: At the current rate the node refuses writes for lack of disk space within 24 hours.
       - alert: WoldServerErrors
         expr: sum by (job) (rate(wold_requests_total{result="server_error"}[5m])) / sum by (job) (rate(wold_requests_total[5m])) > 0.01
         for: 5m

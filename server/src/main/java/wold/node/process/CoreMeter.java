@@ -1,5 +1,9 @@
 package wold.node.process;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +13,7 @@ import java.util.List;
 /**
  * Measures how busy all processes keep the cores that this one may use. Work at a lowered priority, such as a checkpoint,
  * yields to the loops and counts as idle. The JDK's figure includes that work, and ignores the affinity mask.
+ * It counts only under a cgroup's CPU quota: it is then the used share of the quota, which work at any priority consumes.
  */
 final class CoreMeter {
     private static final String AFFINITY_PREFIX = "Cpus_allowed_list:";
@@ -21,17 +26,31 @@ final class CoreMeter {
     private static final int LAST_COLUMN = 8;
 
     private final Path procDirectory;
+    private final IntSupplier processorCounter;
+    private final DoubleSupplier quotaMeter;
     private long lastTotalTicks;
     private long lastIdleTicks;
 
     CoreMeter(Path procDirectory) {
+        this(procDirectory, Runtime.getRuntime()::availableProcessors, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad);
+    }
+
+    /** {@code processorCounter} returns the number of allowed cores, or the quota if that is lower. */
+    CoreMeter(Path procDirectory, IntSupplier processorCounter, DoubleSupplier quotaMeter) {
         this.procDirectory = procDirectory;
+        this.processorCounter = processorCounter;
+        this.quotaMeter = quotaMeter;
         measureUtilization();
     }
 
-    /** Returns the utilization since the previous call, from 0 to 1. */
+    /** Returns the utilization since the previous call, from 0 to 1: that of the cores or of the quota, whichever is higher. */
     double measureUtilization() {
         BitSet cores = readAllowedCores();
+        double coreUtilization = measureCores(cores);
+        return processorCounter.getAsInt() < cores.cardinality() ? Math.max(coreUtilization, quotaMeter.getAsDouble()) : coreUtilization;
+    }
+
+    private double measureCores(BitSet cores) {
         long totalTicks = -lastTotalTicks;
         long idleTicks = -lastIdleTicks;
         for (String line : readLines("stat")) {
