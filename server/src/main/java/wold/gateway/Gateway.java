@@ -8,6 +8,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
 import wold.gateway.api.Api;
+import wold.gateway.api.ArnScope;
 import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.HttpServer;
@@ -22,7 +23,7 @@ public final class Gateway {
     private final ResponseMeasurer measurer;
     private final HttpServer server;
 
-    /** {@code region} is the one that signatures must name in their scope. */
+    /** Signatures must name the region of {@code scope}. */
     public Gateway(
             LoopContext context,
             ArrivalContext arrivals,
@@ -30,11 +31,11 @@ public final class Gateway {
             Database database,
             Catalog catalog,
             AdmissionPolicy policy,
-            String region,
+            ArnScope scope,
             GatewayExtensions extensions,
             GatewaySettings settings,
             HttpMemory nodeMemory) {
-        var api = new Api(context, database, catalog, region);
+        var api = new Api(context, database, catalog, scope);
         extensions
                 .adminOperations()
                 .forEach(
@@ -45,8 +46,8 @@ public final class Gateway {
                 .forEach((name, operation) -> api.addSnapshotOperation(name, operation::execute));
         admission = new GatewayAdmission(policy, settings);
         measurer = new ResponseMeasurer(context.clock(), policy);
-        dispatcher =
-                new RequestDispatcher(context, catalog, api, region, policy, admission, measurer, extensions.pages());
+        dispatcher = new RequestDispatcher(
+                context, catalog, api, scope.region(), policy, admission, measurer, extensions.pages());
         server = new HttpServer(
                 context.clock(),
                 arrivals,

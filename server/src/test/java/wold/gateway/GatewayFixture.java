@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.api.Api;
 import wold.gateway.api.ApiRequest;
+import wold.gateway.api.ArnScope;
 import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.Response;
@@ -47,6 +48,7 @@ public final class GatewayFixture implements Clock {
     ArrivalContext arrivals = new ArrivalContext(new ClusterClock(new ManualClock()), 4_000, _ -> 0);
 
     final NodeLevels levels = new NodeLevels(createContext(Runnable::run), () -> ShardRanges.createEqual(1), _ -> 1);
+    private final ArnScope scope;
     private final Api api;
 
     record Reply(Response response) {
@@ -68,13 +70,18 @@ public final class GatewayFixture implements Clock {
     }
 
     public GatewayFixture(InMemoryDatabase database) {
+        this(database, null);
+    }
+
+    GatewayFixture(InMemoryDatabase database, String accountId) {
+        scope = new ArnScope(REGION, accountId);
         this.database = database;
         catalog.addAccessKey(ROOT_KEY, _ -> {});
         catalog.createTable(defineTable("accounts", "member_id", null), _ -> {});
         catalog.createTable(defineTable("events", "member_id", "event_id"), _ -> {});
         catalog.createTable(defineTable("merchants", "merchant_id", null), _ -> {});
         catalog.createTable(defineTable("merchant_counters", "merchant_id", null), _ -> {});
-        api = new Api(createContext(Runnable::run), database, catalog, REGION);
+        api = new Api(createContext(Runnable::run), database, catalog, scope);
     }
 
     static TableDefinition defineTable(String name, String partitionKey, String sortKey) {
@@ -118,7 +125,7 @@ public final class GatewayFixture implements Clock {
                 database,
                 catalog,
                 new AdmissionPolicy(createContext(executor), levels),
-                REGION,
+                scope,
                 extensions,
                 settings,
                 new HttpMemory(httpBytes, 1));

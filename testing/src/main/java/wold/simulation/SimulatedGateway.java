@@ -7,6 +7,7 @@ import java.util.Optional;
 import wold.gateway.Gateway;
 import wold.gateway.GatewayExtensions;
 import wold.gateway.GatewaySettings;
+import wold.gateway.api.ArnScope;
 import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.node.NodeLoop;
@@ -41,7 +42,7 @@ public final class SimulatedGateway {
                 node.getDatabase(),
                 node.getCatalog(),
                 node.getLoadControl().getPolicy(),
-                REGION,
+                new ArnScope(REGION, ArnScope.DEFAULT_ACCOUNT_ID),
                 GatewayExtensions.NONE,
                 GatewaySettings.DEFAULT,
                 new HttpMemory(HTTP_MEMORY_BYTES, 1));

@@ -15,6 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
 import wold.catalog.Catalog;
 import wold.gateway.api.Api;
 import wold.gateway.api.ApiRequest;
+import wold.gateway.api.ArnScope;
 import wold.gateway.http.Response;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
@@ -87,7 +88,11 @@ public final class SimulatedApi {
                     .filter(AccessKey::adminRights)
                     .findFirst()
                     .orElseThrow();
-            new Api(node.getContext(), node.getDatabase(), addStaleTables(node.getCatalog()), "wold-1")
+            new Api(
+                            node.getContext(),
+                            node.getDatabase(),
+                            addStaleTables(node.getCatalog()),
+                            new ArnScope("wold-1", ArnScope.DEFAULT_ACCOUNT_ID))
                     .execute(
                             "DynamoDB_20120810." + operation,
                             key,

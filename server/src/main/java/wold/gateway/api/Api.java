@@ -26,8 +26,8 @@ public final class Api {
     private final Map<AsciiString, ApiOperation> operationsByTarget = new HashMap<>();
     private final Set<AsciiString> extensionTargets = new HashSet<>();
 
-    public Api(LoopContext loop, Database database, Catalog catalog, String region) {
-        context = ApiContext.create(database, catalog, region, loop);
+    public Api(LoopContext loop, Database database, Catalog catalog, ArnScope scope) {
+        context = ApiContext.create(database, catalog, scope, loop);
         ApiOperation.listOperations().forEach(this::addOperation);
     }
 

@@ -11,7 +11,6 @@ import wold.transaction.client.Database;
 public record ApiContext(
         Database database,
         Catalog catalog,
-        String region,
         LoopContext loop,
         Tables tables,
         TableSizes sizes,
@@ -20,13 +19,12 @@ public record ApiContext(
         JsonReader json,
         LoopPatterns patterns) {
 
-    static ApiContext create(Database database, Catalog catalog, String region, LoopContext loop) {
+    static ApiContext create(Database database, Catalog catalog, ArnScope scope, LoopContext loop) {
         return new ApiContext(
                 database,
                 catalog,
-                region,
                 loop,
-                new Tables(catalog),
+                new Tables(catalog, scope),
                 new TableSizes(database, loop.clock()),
                 new ExpressionCompiler(),
                 new RequestDigests(),

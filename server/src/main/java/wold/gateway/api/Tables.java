@@ -2,6 +2,7 @@ package wold.gateway.api;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +14,20 @@ import wold.item.TableDefinition;
 
 /** Resolves table names and ARNs to key schemas through the catalog's cache. */
 public final class Tables {
-    private static final Pattern ARN_PREFIX = Pattern.compile("arn:[^:]*:dynamodb:[^:]*:[^:]*:table/");
+    private static final Pattern ARN_PREFIX = Pattern.compile("arn:[^:]*:dynamodb:([^:]*):([^:]*):table/");
     private static final Pattern NAME = Pattern.compile("[a-zA-Z0-9_.-]+");
     private static final int MIN_NAME_CHARS = 3;
     private static final int MAX_NAME_CHARS = 255;
     private static final int MAX_CACHE_ENTRIES = 4096;
 
     private final Catalog catalog;
+    private final ArnScope scope;
     private final Map<String, KeySchema> schemas = new HashMap<>();
 
     private int useCount;
 
-    Tables(Catalog catalog) {
+    Tables(Catalog catalog, ArnScope scope) {
+        this.scope = scope;
         this.catalog = catalog;
     }
 
@@ -39,7 +42,7 @@ public final class Tables {
     KeySchema resolveTable(@Nullable String nameOrArn) {
         TableDefinition table = nameOrArn == null ? null : catalog.getTable(nameOrArn);
         if (table == null) {
-            table = catalog.getTable(parseName(nameOrArn));
+            table = catalog.getTable(resolveName(nameOrArn));
         }
         if (table == null) {
             throw createNotFoundError(parseName(nameOrArn));
@@ -68,6 +71,17 @@ public final class Tables {
         return catalog.getTable(schema.getTable().name()) == schema.getTable();
     }
 
+    /** Returns the name of the table of this cluster that {@code nameOrArn} denotes. The table need not exist. */
+    public String resolveName(@Nullable String nameOrArn) {
+        String name = parseName(nameOrArn);
+        Matcher prefix = ARN_PREFIX.matcher(Objects.requireNonNull(nameOrArn));
+        if (prefix.lookingAt()) {
+            scope.checkArn(nameOrArn, prefix.group(1), prefix.group(2));
+        }
+        return name;
+    }
+
+    /** Checks only the syntax. A request that acts on the table needs {@link #resolveName}. */
     public static String parseName(@Nullable String nameOrArn) {
         String name = Parameters.require(nameOrArn, "TableName");
         Matcher prefix = ARN_PREFIX.matcher(name);
@@ -86,8 +100,8 @@ public final class Tables {
         return name;
     }
 
-    public static String formatArn(String region, String name) {
-        return "arn:aws:dynamodb:" + region + ":000000000000:table/" + name;
+    public String formatArn(String name) {
+        return scope.formatTableArn(name);
     }
 
     static ApiException createNotFoundError(String name) {

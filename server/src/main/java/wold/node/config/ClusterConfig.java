@@ -17,11 +17,13 @@ import wold.transaction.support.TransactionSettings;
 /**
  * The file that is the same on every node of a cluster.
  *
+ * @param accountId the account that table ARNs must name, or null if only their table name counts
  * @param isolationFile lists the sites and nodes that are cut off; set in local test clusters only
  */
 public record ClusterConfig(
         String clusterId,
         String region,
+        @Nullable String accountId,
         int shardCount,
         int replicaCount,
         AccessKey initialKey,
@@ -41,6 +43,7 @@ public record ClusterConfig(
     private static final List<String> KEYS = List.of(
             "cluster_id",
             "region",
+            "account_id",
             "shards",
             "replicas",
             "access_key_id",
@@ -78,6 +81,7 @@ public record ClusterConfig(
         return new ClusterConfig(
                 table.parseString("cluster_id", ClusterConfig::checkIdentifier),
                 table.parseString("region", ClusterConfig::checkIdentifier),
+                table.hasKey("account_id") ? table.parseString("account_id", ClusterConfig::checkAccountId) : null,
                 shardCount,
                 replicaCount,
                 new AccessKey(
@@ -123,6 +127,13 @@ public record ClusterConfig(
     private static String checkIdentifier(String text) {
         if (!text.matches("[A-Za-z0-9_-]{1,64}")) {
             throw new IllegalArgumentException("expected 1 to 64 letters, digits, hyphens or underscores");
+        }
+        return text;
+    }
+
+    private static String checkAccountId(String text) {
+        if (!text.matches("[0-9]{12}")) {
+            throw new IllegalArgumentException("expected 12 digits");
         }
         return text;
     }

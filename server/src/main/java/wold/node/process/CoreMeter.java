@@ -1,14 +1,14 @@
 package wold.node.process;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.function.DoubleSupplier;
-import java.util.function.IntSupplier;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Measures how busy all processes keep the cores that this one may use. Work at a lowered priority, such as a checkpoint,
@@ -32,7 +32,10 @@ final class CoreMeter {
     private long lastIdleTicks;
 
     CoreMeter(Path procDirectory) {
-        this(procDirectory, Runtime.getRuntime()::availableProcessors, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad);
+        this(
+                procDirectory,
+                Runtime.getRuntime()::availableProcessors,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad);
     }
 
     /** {@code processorCounter} returns the number of allowed cores, or the quota if that is lower. */
@@ -47,7 +50,9 @@ final class CoreMeter {
     double measureUtilization() {
         BitSet cores = readAllowedCores();
         double coreUtilization = measureCores(cores);
-        return processorCounter.getAsInt() < cores.cardinality() ? Math.max(coreUtilization, quotaMeter.getAsDouble()) : coreUtilization;
+        return processorCounter.getAsInt() < cores.cardinality()
+                ? Math.max(coreUtilization, quotaMeter.getAsDouble())
+                : coreUtilization;
     }
 
     private double measureCores(BitSet cores) {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import wold.gateway.api.Api;
+import wold.gateway.api.ArnScope;
 import wold.load.AdmissionPolicy;
 import wold.node.LoopContexts;
 import wold.node.Node;
@@ -64,7 +65,7 @@ final class ShadowNode implements Network, AutoCloseable {
                 new NodeEnvironment(contexts, this, storage, new CommitWitness(identity.shardCount() + 1)));
         for (int i = 0; i < LOOP_COUNT; i++) {
             NodeLoop loop = node.getLoop(i);
-            var api = new Api(loop.getContext(), loop.getDatabase(), loop.getCatalog(), "shadow");
+            var api = new Api(loop.getContext(), loop.getDatabase(), loop.getCatalog(), new ArnScope("shadow", null));
             loops.add(new Loop(loop, queues.get(i), api));
             loop.start();
         }

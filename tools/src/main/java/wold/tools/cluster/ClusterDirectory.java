@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.api.ArnScope;
 import wold.gateway.signature.AccessKeys;
 import wold.metadata.AccessKey;
 import wold.node.config.ClusterConfig;
@@ -94,6 +95,7 @@ public final class ClusterDirectory {
                 ConfigFiles.formatCluster(new ClusterConfig(
                         clusterId,
                         REGION,
+                        ArnScope.DEFAULT_ACCOUNT_ID,
                         shardCount,
                         replicaCount,
                         key,

@@ -17,6 +17,9 @@ final class ConfigFiles {
                 "# The same on every node. Never edit cluster_id, shards, replicas or the founders.\n");
         appendEntry(text, "cluster_id", config.clusterId());
         appendEntry(text, "region", config.region());
+        if (config.accountId() != null) {
+            appendEntry(text, "account_id", config.accountId());
+        }
         appendEntry(text, "shards", config.shardCount());
         appendEntry(text, "replicas", config.replicaCount());
         appendEntry(text, "founders_file", ClusterDirectory.FOUNDERS_FILE);

@@ -16,7 +16,6 @@ import wold.gateway.api.ApiContext;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
-import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.http.Response;
@@ -118,7 +117,7 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
         } catch (ApiException | ValidationException e) {
             // An error that does not depend on the table is thrown again here.
             WriteAction unbound = ItemWrite.createAction(action.kind(), action.parameters(), unboundActions.length);
-            String tableName = Tables.parseName(action.parameters().tableName);
+            String tableName = call.getContext().tables().resolveName(action.parameters().tableName);
             byte[] program = compileWithoutTable(unbound);
             unboundActions[index] = new UnboundAction(
                     tableName, program, WritePrograms.hasAttributes(program) ? null : unbound.getAttributes());

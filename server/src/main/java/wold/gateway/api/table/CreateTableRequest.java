@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import wold.gateway.api.Call;
 import wold.gateway.api.TableSizes;
-import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
@@ -57,7 +56,7 @@ public final class CreateTableRequest implements Runnable {
         if (tableName == null) {
             throw new ValidationException("The parameter 'TableName' is required but was not present in the request");
         }
-        tableName = Tables.parseName(tableName);
+        tableName = call.getContext().tables().resolveName(tableName);
         roles = Parameters.require(roles, "KeySchema");
         types = Parameters.require(types, "AttributeDefinitions");
         if (roles.size() > types.size()) {

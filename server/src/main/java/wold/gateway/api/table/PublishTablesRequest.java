@@ -32,7 +32,10 @@ public final class PublishTablesRequest implements Runnable {
             if (!name.equals("Tables")) {
                 throw json.createUnsupportedError();
             }
-            tables = Parameters.readList(json, MAX_TABLE_COUNT, PublishTablesRequest::readPublication);
+            tables = Parameters.readList(
+                    json,
+                    MAX_TABLE_COUNT,
+                    element -> readPublication(element, call.getContext().tables()));
         }
         publications = Parameters.require(tables, "Tables");
         Set<String> stagingNames = new HashSet<>();
@@ -43,7 +46,7 @@ public final class PublishTablesRequest implements Runnable {
         }
     }
 
-    private static TablePublication readPublication(JsonReader json) {
+    private static TablePublication readPublication(JsonReader json, Tables tables) {
         json.beginObject();
         String stagingName = null;
         String tableName = null;
@@ -68,8 +71,8 @@ public final class PublishTablesRequest implements Runnable {
                 default -> throw json.createUnsupportedError();
             }
         }
-        stagingName = Tables.parseName(Parameters.require(stagingName, "StagingTableName"));
-        tableName = Tables.parseName(tableName);
+        stagingName = tables.resolveName(Parameters.require(stagingName, "StagingTableName"));
+        tableName = tables.resolveName(tableName);
         // A node with an old catalog still serves the old name, so a table that clients use must not be renamed.
         if (!TableDefinition.isStagingName(stagingName) || TableDefinition.isStagingName(tableName)) {
             throw new ValidationException(

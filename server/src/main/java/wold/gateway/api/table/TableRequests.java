@@ -13,7 +13,6 @@ import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
 import wold.gateway.api.Failures;
 import wold.gateway.api.TableSizes;
-import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.item.ConflictMode;
@@ -51,7 +50,8 @@ public final class TableRequests {
         int limit = MAX_LIST_COUNT;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
-                case "ExclusiveStartTableName" -> startName = Tables.parseName(json.readString());
+                case "ExclusiveStartTableName" ->
+                    startName = call.getContext().tables().resolveName(json.readString());
                 case "Limit" -> limit = json.readInt(1, MAX_LIST_COUNT);
                 default -> throw json.createUnsupportedError();
             }
@@ -86,7 +86,7 @@ public final class TableRequests {
 
             boolean isEmpty = true;
         };
-        TableTarget target = TableTarget.readRequest(json, name -> {
+        TableTarget target = TableTarget.readRequest(call, name -> {
             settings.isEmpty = false;
             switch (name) {
                 case "DeletionProtectionEnabled" -> settings.deletionProtected = json.readBoolean();
@@ -115,7 +115,7 @@ public final class TableRequests {
     }
 
     public static Runnable prepareDelete(Call call) {
-        TableTarget target = TableTarget.readRequest(call.getJson());
+        TableTarget target = TableTarget.readRequest(call);
         return () -> readTableToChange(
                 call,
                 target,
@@ -133,7 +133,7 @@ public final class TableRequests {
     }
 
     static String readTableName(Call call) {
-        return Tables.parseName(Parameters.readOnlyString(call.getJson(), "TableName"));
+        return call.getContext().tables().resolveName(Parameters.readOnlyString(call.getJson(), "TableName"));
     }
 
     /** Passes the table's current definition to {@code onFound}, or responds with an error. */
@@ -210,8 +210,7 @@ public final class TableRequests {
         call.respondWithObject(json -> {
             json.writeObjectPropertyStart(memberName)
                     .writeStringProperty("TableName", table.name())
-                    .writeStringProperty(
-                            "TableArn", Tables.formatArn(call.getContext().region(), table.name()))
+                    .writeStringProperty("TableArn", call.getContext().tables().formatArn(table.name()))
                     .writeStringProperty("TableStatus", table.deleting() ? "DELETING" : "ACTIVE")
                     .writeNumberProperty("CreationDateTime", creationSeconds)
                     .writeStringProperty("TableId", table.computeUuid().toString())

@@ -3,7 +3,7 @@ package wold.gateway.api.table;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wold.gateway.api.Tables;
+import wold.gateway.api.Call;
 import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
 import wold.item.TableDefinition;
@@ -15,7 +15,8 @@ import wold.item.TableDefinition;
  */
 record TableTarget(String name, @Nullable UUID tableId) {
     /** Reads the rest of a request. {@code readOtherMember} gets the name of each member but TableName and TableId. */
-    static TableTarget readRequest(JsonReader json, Consumer<String> readOtherMember) {
+    static TableTarget readRequest(Call call, Consumer<String> readOtherMember) {
+        JsonReader json = call.getJson();
         String tableName = null;
         UUID tableId = null;
         for (String name; (name = json.nextMember()) != null; ) {
@@ -25,13 +26,13 @@ record TableTarget(String name, @Nullable UUID tableId) {
                 default -> readOtherMember.accept(name);
             }
         }
-        return new TableTarget(Tables.parseName(tableName), tableId);
+        return new TableTarget(call.getContext().tables().resolveName(tableName), tableId);
     }
 
     /** Reads a request without other members. */
-    static TableTarget readRequest(JsonReader json) {
-        return readRequest(json, _ -> {
-            throw json.createUnsupportedError();
+    static TableTarget readRequest(Call call) {
+        return readRequest(call, _ -> {
+            throw call.getJson().createUnsupportedError();
         });
     }
 

@@ -38,7 +38,7 @@ public final class TimeToLiveRequests {
     public static Runnable prepareUpdate(Call call) {
         JsonReader json = call.getJson();
         var specification = new Specification[1];
-        TableTarget target = TableTarget.readRequest(json, name -> {
+        TableTarget target = TableTarget.readRequest(call, name -> {
             if (!name.equals(SPECIFICATION)) {
                 throw json.createUnsupportedError();
             }

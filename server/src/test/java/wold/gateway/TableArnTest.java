@@ -1,0 +1,48 @@
+package wold.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TableArnTest {
+    private static final String ACCOUNT_ID = "123456789012";
+    private static final String LOCAL_ARN = "arn:aws:dynamodb:wold-1:123456789012:table/accounts";
+    private static final String OTHER_REGION_ARN = "arn:aws:dynamodb:wold-2:123456789012:table/accounts";
+    private static final String OTHER_ACCOUNT_ARN = "arn:aws:dynamodb:wold-1:210987654321:table/accounts";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            PutItem | {'TableName':$T,'Item':$K}
+            UpdateItem | {'TableName':$T,'Key':$K}
+            DeleteItem | {'TableName':$T,'Key':$K}
+            GetItem | {'TableName':$T,'Key':$K}
+            Scan | {'TableName':$T}
+            BatchGetItem | {'RequestItems':{$T:{'Keys':[$K]}}}
+            BatchWriteItem | {'RequestItems':{$T:[{'PutRequest':{'Item':$K}}]}}
+            TransactGetItems | {'TransactItems':[{'Get':{'TableName':$T,'Key':$K}}]}
+            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':$T,'Item':$K}}],'ClientRequestToken':'t'}
+            DescribeTable | {'TableName':$T}
+            DescribeTimeToLive | {'TableName':$T}
+            UpdateTimeToLive | {'TableName':$T,'TimeToLiveSpecification':{'Enabled':true,'AttributeName':'a'}}
+            UpdateTable | {'TableName':$T,'DeletionProtectionEnabled':true}
+            DeleteTable | {'TableName':$T}
+            """)
+    void refusesAnotherAccountOrRegionUnlessTheClusterHasNoAccount(String operation, String template) {
+        String body = template.replace("$K", "{'member_id':{'S':'m'}}").replace("$T", "'%s'");
+        var fixture = new GatewayFixture(new InMemoryDatabase(), ACCOUNT_ID);
+
+        assertThat(fixture.call(operation, body.formatted(OTHER_REGION_ARN)).getErrorType())
+                .isEqualTo("ValidationException");
+        assertThat(fixture.call(operation, body.formatted(OTHER_ACCOUNT_ARN)).getErrorType())
+                .isEqualTo("AccessDeniedException");
+        assertThat(fixture.call("DescribeTable", "{'TableName':'accounts'}").getText())
+                .contains(LOCAL_ARN, "\"ItemCount\":0");
+        assertThat(fixture.call(operation, body.formatted(LOCAL_ARN)).getErrorType())
+                .isEmpty();
+        assertThat(new GatewayFixture()
+                        .call(operation, body.formatted(OTHER_REGION_ARN))
+                        .getErrorType())
+                .isEmpty();
+    }
+}
