@@ -53,6 +53,12 @@ public final class SimulatedNetwork {
     public final List<MessageFilter> filters = new ArrayList<>();
     public Noise noise = Noise.NONE;
 
+    /**
+     * The probability that a packet between sites is lost below TCP. Its frame and the later frames of its connection wait
+     * for the retransmission, while those of other connections overtake them.
+     */
+    public double packetLossProbability;
+
     /** The mean extra delay of a frame between two nodes of a site. Each frame draws 0.5 to 1.5 times this. */
     public long inSiteDelayNanos;
 
@@ -69,7 +75,8 @@ public final class SimulatedNetwork {
     private final List<SimulatedMachine> machines;
     private final SimulationSettings settings;
     private final Long2LongHashMap lastArrivalNanosByLink = new Long2LongHashMap(-1);
-    private final ByteReader body = new ByteReader(new byte[0]);
+    private final Long2LongHashMap stallEndNanosByConnection = new Long2LongHashMap(-1);
+ private final ByteReader body = new ByteReader(new byte[0]);
 
     /** {@code machines} lists the machine with id {@code n} at index {@code n - 1}, and may grow. */
     SimulatedNetwork(Scheduler scheduler, List<SimulatedMachine> machines, SimulationSettings settings) {
@@ -84,7 +91,7 @@ public final class SimulatedNetwork {
             @Override
             public void sendFrame(int pool, int nodeId, byte[] array, int length) {
                 if (process.isAlive() && knownPeers.get(nodeId)) {
-                    filterFrame(process, selectReceiver(process.machine, nodeId), Arrays.copyOf(array, length));
+                    filterFrame(process, selectReceiver(process.machine, nodeId), pool, Arrays.copyOf(array, length));
                 }
             }
 
@@ -120,7 +127,7 @@ public final class SimulatedNetwork {
                 : listed;
     }
 
-    private void filterFrame(SimulatedProcess process, SimulatedMachine receiver, byte[] frame) {
+    private void filterFrame(SimulatedProcess process, SimulatedMachine receiver, int pool, byte[] frame) {
         SimulatedMachine sender = process.machine;
         ByteWriter passed = filters.isEmpty() ? null : new ByteWriter(frame.length);
         int lastType = 0;
@@ -136,14 +143,14 @@ public final class SimulatedNetwork {
                 traceMessage(sender, receiver, cursor, delayNanos);
             }
             if (delayNanos > 0) {
-                transmitFrame(sender, receiver, Arrays.copyOfRange(frame, start, end), delayNanos);
+                transmitFrame(sender, receiver, pool, Arrays.copyOfRange(frame, start, end), delayNanos);
             } else if (delayNanos == MessageFilter.PASS && passed != null) {
                 passed.writeRaw(frame, start, end - start);
             }
             start = end;
         }
         if (passed == null || passed.getLength() > 0) {
-            sendWithNoise(sender, receiver, passed == null ? frame : passed.toByteArray());
+            sendWithNoise(sender, receiver, pool, passed == null ? frame : passed.toByteArray());
         }
         process.reachFaultPoint(FAULT_POINT_BY_TYPE.get(lastType));
     }
@@ -156,16 +163,16 @@ public final class SimulatedNetwork {
                 .formatted(sender, receiver, cursor.getType(), cursor.getAddress(), content, annotation));
     }
 
-    private void sendWithNoise(SimulatedMachine sender, SimulatedMachine receiver, byte[] frame) {
+    private void sendWithNoise(SimulatedMachine sender, SimulatedMachine receiver, int pool, byte[] frame) {
         scheduler.addToTraceHash(frame);
         if (scheduler.drawChance(noise.lossProbability())) {
             scheduler.printTrace(() -> sender + ">" + receiver + " frame lost");
             return;
         }
-        transmitFrame(sender, receiver, frame, scheduler.drawChance(noise.delayProbability()) ? drawLongDelay() : 0);
+        transmitFrame(sender, receiver, pool, frame, scheduler.drawChance(noise.delayProbability()) ? drawLongDelay() : 0);
         if (scheduler.drawChance(noise.duplicateProbability())) {
             lastDuplicationNanos = scheduler.getNanos();
-            transmitFrame(sender, receiver, frame, drawLongDelay());
+            transmitFrame(sender, receiver, pool, frame, drawLongDelay());
         }
     }
 
@@ -174,7 +181,7 @@ public final class SimulatedNetwork {
     }
 
     /** Frames without an extra delay keep their order, as on one connection. */
-    private void transmitFrame(SimulatedMachine sender, SimulatedMachine receiver, byte[] frame, long extraNanos) {
+    private void transmitFrame(SimulatedMachine sender, SimulatedMachine receiver, int pool, byte[] frame, long extraNanos) {
         if (isPartitioned(sender, receiver)) {
             return;
         }
@@ -184,8 +191,23 @@ public final class SimulatedNetwork {
             long link = (long) sender.getId() << Integer.SIZE | receiver.getId();
             arrivalNanos = Math.max(arrivalNanos, lastArrivalNanosByLink.get(link));
             lastArrivalNanosByLink.put(link, arrivalNanos);
+            long connection = link << Byte.SIZE | (pool & 0xFF);
+            if (sender.site != receiver.site && packetLossProbability > 0) {
+                long resendNanos = drawRetransmissionDelay(2 * (arrivalNanos - sentNanos));
+                stallEndNanosByConnection.put(connection, Math.max(arrivalNanos + resendNanos, stallEndNanosByConnection.get(connection)));
+            }
+            arrivalNanos = Math.max(arrivalNanos, stallEndNanosByConnection.get(connection));
         }
         scheduler.scheduleTask(arrivalNanos - sentNanos, () -> deliverFrame(sender, receiver, frame, sentNanos));
+    }
+
+    /** The timeout doubles with each loss of the same packet. */
+    private long drawRetransmissionDelay(long roundTripNanos) {
+        long delayNanos = 0;
+        while (delayNanos < MAX_FRAME_AGE_NANOS && scheduler.drawChance(packetLossProbability)) {
+            delayNanos = 2 * delayNanos + roundTripNanos;
+        }
+        return delayNanos;
     }
 
     private void deliverFrame(SimulatedMachine sender, SimulatedMachine receiver, byte[] frame, long sentNanos) {

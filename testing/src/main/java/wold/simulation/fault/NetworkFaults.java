@@ -52,6 +52,12 @@ public final class NetworkFaults {
         return () -> network.noise = Noise.NONE;
     }
 
+    Runnable addPacketLoss() {
+        network.packetLossProbability = scheduler.drawElement(List.of(0.001, 0.01, 0.05, 0.2));
+        scheduler.printTrace(() -> "packetLossProbability=" + network.packetLossProbability);
+        return () -> network.packetLossProbability = 0;
+    }
+
     /** Loses or delays some kinds of message, while pings and the other kinds pass. */
     Runnable filterMessageTypes() {
         BitSet types = drawSubset(TYPE_COUNT, scheduler.drawElement(List.of(0.1, 0.3, 1.0)));
