@@ -276,7 +276,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             loop.syncReports.handleReport(body);
             return;
         }
-        if (type == RaftMessage.CLOCK_STAMP) {
+        if (type == RaftMessage.CLOCK_STAMP || type == RaftMessage.PERIODIC_CLOCK_STAMP) {
             if (loop.rollbackDetector.handleStamp(senderId, body)) {
                 loop.sendClockStamp(senderId, address);
             }

@@ -180,7 +180,17 @@ public final class RaftLoop {
      * its rollback first.
      */
     public void sendClockStamp(int targetId, int address) {
-        rollbackDetector.writeStamp(targetId, outbox.beginMessage(targetId, address, RaftMessage.CLOCK_STAMP));
+        sendStamp(targetId, address, RaftMessage.CLOCK_STAMP);
+    }
+
+    /** The first stamp keeps the data connection open. */
+    public void sendPeriodicClockStamp(int targetId) {
+        sendClockStamp(targetId, context.loopIndex());
+        sendStamp(targetId, context.loopIndex(), RaftMessage.PERIODIC_CLOCK_STAMP);
+    }
+
+    private void sendStamp(int targetId, int address, int type) {
+        rollbackDetector.writeStamp(targetId, outbox.beginMessage(targetId, address, type));
         outbox.endMessage();
     }
 

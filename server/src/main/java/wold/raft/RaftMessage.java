@@ -31,6 +31,9 @@ public sealed interface RaftMessage {
     int SYNC_REPORT = 28;
     int LOG_TAIL = 29;
     int CLOCK_STAMP = 30;
+    /** A clock stamp that bypasses queued entries and chunks, so that a slow link is not taken for a silence. */
+    int PERIODIC_CLOCK_STAMP = Outbox.CONTACT_TYPE;
+
     int EPOCH_NOTICE = 31;
     int RESET_QUERY = 32;
     int RESET_REPLY = 33;

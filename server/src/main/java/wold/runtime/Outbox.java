@@ -13,6 +13,9 @@ public interface Outbox {
     /** A frame with a message of this type waits for no frame budget, and for no period of the receiving loop. */
     int PRIORITY_TYPE = 46;
 
+    /** Messages of this type travel with the failure detector's probes, so they queue behind no data between sites. */
+    int CONTACT_TYPE = 45;
+
     /**
      * Starts a message, whose body the caller appends to the returned writer before {@link #endMessage}.
      *

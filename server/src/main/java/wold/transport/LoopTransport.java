@@ -34,6 +34,7 @@ public final class LoopTransport implements Outbox {
     private final long maxInboxBytes;
     private final FrameOutbox peerOutbox;
     private final FrameOutbox bulkOutbox;
+    private final FrameOutbox contactOutbox;
     /** The destinations whose next frame has a message of {@link Outbox#PRIORITY_TYPE}. */
     private final IntHashSet priorityNodeIds = new IntHashSet();
 
@@ -61,6 +62,8 @@ public final class LoopTransport implements Outbox {
 
         peerOutbox = new FrameOutbox(this::dispatchFrame);
         bulkOutbox = new FrameOutbox(this::sendFrame);
+        contactOutbox =
+                new FrameOutbox((nodeId, frame) -> transport.getLoop(0).postProbes(nodeId, frame.toByteArray()));
         siblingOutbox = new FrameOutbox(
                 (loopIndex, frame) -> transport.getLoop(loopIndex).postLocalFrame(frame.toByteArray()));
         ownOutbox = new FrameOutbox((_, frame) -> ownFrames.add(frame.toByteArray()));
@@ -97,7 +100,11 @@ public final class LoopTransport implements Outbox {
             destination = address % context.loopCount();
             openOutbox = destination == context.loopIndex() ? ownOutbox : siblingOutbox;
         } else {
-            openOutbox = type == BULK_TYPE ? bulkOutbox : peerOutbox;
+            openOutbox = switch (type) {
+                case BULK_TYPE -> bulkOutbox;
+                case CONTACT_TYPE -> contactOutbox;
+                default -> peerOutbox;
+            };
             if (type == PRIORITY_TYPE) {
                 priorityNodeIds.add(nodeId);
             }
@@ -135,6 +142,7 @@ public final class LoopTransport implements Outbox {
         siblingOutbox.flushFrames();
         peerOutbox.flushFrames();
         bulkOutbox.flushFrames();
+        contactOutbox.flushFrames();
         if (context.loopIndex() == 0) {
             transport.getDetector().flushProbes();
         }
@@ -168,6 +176,12 @@ public final class LoopTransport implements Outbox {
         } else {
             transport.sendProbeFrame(nodeId, frame);
         }
+    }
+
+    /** Any thread may call it. */
+    private void postProbes(int nodeId, byte[] frame) {
+        context.executor()
+                .execute(() -> sendProbes(nodeId, new ByteWriter(frame.length).writeRaw(frame, 0, frame.length)));
     }
 
     private void dispatchFrame(int nodeId, ByteWriter frame) {

@@ -25,7 +25,7 @@ class ReplicationTest {
         assertThat(countCommittedCommands(cluster, 2)).isEqualTo(3);
         cluster.runFor(200);
         assertThat(countCommittedCommands(cluster, 1)).isEqualTo(3);
-        // The interval also contains one periodic clock stamp for each ordered pair of nodes.
+        // The interval also contains two periodic clock stamps for each ordered pair of nodes.
         assertThat(cluster.messageCountByType)
                 .isEqualTo(Map.of(
                         RaftMessage.APPEND,
@@ -35,6 +35,8 @@ class ReplicationTest {
                         RaftMessage.ACKNOWLEDGEMENT,
                         2L,
                         RaftMessage.CLOCK_STAMP,
+                        6L,
+                        RaftMessage.PERIODIC_CLOCK_STAMP,
                         6L));
     }
 

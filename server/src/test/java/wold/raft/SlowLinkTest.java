@@ -10,11 +10,14 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.codec.ByteReader;
 import wold.runtime.LoopStorage.Pressure;
+import wold.runtime.Outbox;
 
-/** The leader's messages to node 3 share one FIFO queue, in which only snapshot chunks and large appends take time. */
+/**
+ * The leader's messages to node 3 share one FIFO queue, in which only snapshot chunks and large appends take time. Those of
+ * the probe connection bypass it.
+ */
 class SlowLinkTest {
     private static final RaftSettings SMALL = TestCluster.SMALL_SETTINGS;
     private static final RaftSettings SETTINGS = new RaftSettings(
@@ -51,9 +54,6 @@ class SlowLinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H55: a follower drops a chunk that arrives after 2 s without a message of the leader's node",
-            withExceptions = AssertionError.class)
     void completesIfEachChunkTakesThreeSeconds() {
         TestCluster cluster = startTransfer(1, 3_000);
 
@@ -91,9 +91,6 @@ class SlowLinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H55: a follower drops an append that arrives after 2 s without a message of the leader's node",
-            withExceptions = AssertionError.class)
     void completesALogBacklogIfEachAppendTakesThreeSeconds() {
         sendLogBacklog(3_000, 360_000);
     }
@@ -147,7 +144,7 @@ class SlowLinkTest {
     private void limitLinkRate(TestCluster cluster, int messageMillis) {
         cluster.isLost = envelope -> {
             delayNanos = 0;
-            if (envelope.senderId() != 1 || envelope.targetId() != 3) {
+            if (envelope.senderId() != 1 || envelope.targetId() != 3 || envelope.type() == Outbox.CONTACT_TYPE) {
                 return false;
             }
             queueEndNanos = Math.max(queueEndNanos, cluster.nowNanos);

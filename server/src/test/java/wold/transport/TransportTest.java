@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
+import wold.runtime.Outbox;
 import wold.transport.TransportPair.Delivery;
 
 class TransportTest {
@@ -37,6 +38,17 @@ class TransportTest {
         pair.first.sendMessage(2, 0, new byte[] {9});
         pair.advanceMillis(30);
         assertThat(pair.second.deliveries).extracting(Delivery::body).containsExactly(body, new byte[] {9});
+    }
+
+    @Test
+    void sendsContactMessageOfAnyLoopOnTheProbeConnection() {
+        pair.first.transport.getLoop(1).beginMessage(2, 1, Outbox.CONTACT_TYPE);
+        pair.first.transport.getLoop(1).endMessage();
+        pair.advanceMillis(40);
+        assertThat(pair.first.dataFrameCount).isZero();
+        assertThat(pair.second.deliveries)
+                .extracting(Delivery::type, Delivery::loopIndex)
+                .containsExactly(tuple(Outbox.CONTACT_TYPE, 1));
     }
 
     @Test

@@ -76,7 +76,7 @@ public final class SimulatedNetwork {
     private final SimulationSettings settings;
     private final Long2LongHashMap lastArrivalNanosByLink = new Long2LongHashMap(-1);
     private final Long2LongHashMap stallEndNanosByConnection = new Long2LongHashMap(-1);
- private final ByteReader body = new ByteReader(new byte[0]);
+    private final ByteReader body = new ByteReader(new byte[0]);
 
     /** {@code machines} lists the machine with id {@code n} at index {@code n - 1}, and may grow. */
     SimulatedNetwork(Scheduler scheduler, List<SimulatedMachine> machines, SimulationSettings settings) {
@@ -169,7 +169,8 @@ public final class SimulatedNetwork {
             scheduler.printTrace(() -> sender + ">" + receiver + " frame lost");
             return;
         }
-        transmitFrame(sender, receiver, pool, frame, scheduler.drawChance(noise.delayProbability()) ? drawLongDelay() : 0);
+        transmitFrame(
+                sender, receiver, pool, frame, scheduler.drawChance(noise.delayProbability()) ? drawLongDelay() : 0);
         if (scheduler.drawChance(noise.duplicateProbability())) {
             lastDuplicationNanos = scheduler.getNanos();
             transmitFrame(sender, receiver, pool, frame, drawLongDelay());
@@ -181,7 +182,8 @@ public final class SimulatedNetwork {
     }
 
     /** Frames without an extra delay keep their order, as on one connection. */
-    private void transmitFrame(SimulatedMachine sender, SimulatedMachine receiver, int pool, byte[] frame, long extraNanos) {
+    private void transmitFrame(
+            SimulatedMachine sender, SimulatedMachine receiver, int pool, byte[] frame, long extraNanos) {
         if (isPartitioned(sender, receiver)) {
             return;
         }
@@ -194,7 +196,8 @@ public final class SimulatedNetwork {
             long connection = link << Byte.SIZE | (pool & 0xFF);
             if (sender.site != receiver.site && packetLossProbability > 0) {
                 long resendNanos = drawRetransmissionDelay(2 * (arrivalNanos - sentNanos));
-                stallEndNanosByConnection.put(connection, Math.max(arrivalNanos + resendNanos, stallEndNanosByConnection.get(connection)));
+                stallEndNanosByConnection.put(
+                        connection, Math.max(arrivalNanos + resendNanos, stallEndNanosByConnection.get(connection)));
             }
             arrivalNanos = Math.max(arrivalNanos, stallEndNanosByConnection.get(connection));
         }

@@ -80,7 +80,7 @@ public final class Peer {
     public void sendPeriodicStamp() {
         if (loop.nowNanos - stampNanos >= loop.settings.heartbeatNanos() && isInUse() && !isSuspected) {
             stampNanos = loop.nowNanos;
-            loop.sendClockStamp(nodeId, loop.context.loopIndex());
+            loop.sendPeriodicClockStamp(nodeId);
         }
     }
 

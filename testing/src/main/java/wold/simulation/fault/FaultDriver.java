@@ -146,7 +146,7 @@ public final class FaultDriver {
             case LINK_FAILURES -> scheduleRepair(durationNanos, networkFaults.cutRandomLinks());
             case NETWORK_NOISE -> scheduleRepair(2 * durationNanos, networkFaults.addNoise());
             case PACKET_LOSS -> scheduleRepair(2 * durationNanos, networkFaults.addPacketLoss());
- case MESSAGE_TYPE_FILTER -> filterMessageTypes(2 * durationNanos);
+            case MESSAGE_TYPE_FILTER -> filterMessageTypes(2 * durationNanos);
             case SHARD_FILTER -> scheduleRepair(2 * durationNanos, networkFaults.filterShard(machine));
             case STALE_LEADER -> cutOffLeader(machine, 2 * durationNanos);
             case ELECTION_STORM -> {

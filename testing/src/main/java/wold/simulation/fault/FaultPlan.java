@@ -42,7 +42,7 @@ public record FaultPlan(
         ONE_WAY_PARTITION,
         LINK_FAILURES,
         NETWORK_NOISE,
- PACKET_LOSS,
+        PACKET_LOSS,
         MESSAGE_TYPE_FILTER,
         SHARD_FILTER,
         STALE_LEADER,
