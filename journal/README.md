@@ -266,7 +266,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H53](bugs/h53-scan-with-many-shards.md): A Scan of a small table times out with 65,534 shards (partly fixed).
 - [H49](bugs/h49-broadcast-burst.md): A burst of table changes exhausted the heap.
 - [H54](bugs/h54-budget-stays-charged.md): A memory budget stays charged.
-- [H55](bugs/h55-catch-up-on-a-slow-link.md): A snapshot never completed on a slow link (partly fixed).
+- [H55](bugs/h55-catch-up-on-a-slow-link.md): A snapshot never completed on a slow link.
 - [H56](bugs/h56-obsolete-disk-epochs.md): A disk from before a recovery stopped the recovered shards.
 - [H57](bugs/h57-unfinished-recovery.md): `cluster recover` reported success before it had finished.
 - [H59](bugs/h59-forgotten-deletions.md): A full follower never got the deletions that would have freed its disk.

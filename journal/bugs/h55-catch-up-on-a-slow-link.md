@@ -1,4 +1,4 @@
-# H55: a snapshot never completed on a slow link (partly fixed)
+# H55: a snapshot never completed on a slow link
 
 **Found by** a model tester (replication): `check_slow_catch_up`.
 
@@ -17,8 +17,11 @@
 
 **Cost.** A transfer whose messages are all lost, to a node that still answers pings, holds its window for 120 s instead of 10 s.
 
-**Open.** If one message takes over 2 s and the stamps share its connection, that is a silence, and the follower drops it. The rule guards against a restored leader (L3), so it
-stays. `completesIfEachChunkTakesThreeSeconds` and `completesALogBacklogIfEachAppendTakesThreeSeconds` are expected to fail.
+**Messages that take over 2 s.** The stamps behind such a message still looked like a silence, and the follower dropped it. That rule guards against a restored leader (L3),
+so it stays. Each periodic stamp now also travels on the probe connection, which carries no data.
+`completesIfEachChunkTakesThreeSeconds` and `completesALogBacklogIfEachAppendTakesThreeSeconds` were expected to fail. Their link model now lets that connection's
+messages pass the queue, and `TransportTest.sendsContactMessageOfAnyLoopOnTheProbeConnection` checks that the transport does so.
+Inside a site with shared links, probes join the data frames, so the fix does not apply there.
 
 **Failed attempt.** The follower stored an unverified leader's chunks, and demanded the echo only for the last one, which installs the snapshot. The snapshot then
 completed, and `MemorySnapshotTest` passed, but a log backlog still had not arrived after 600 s. Appends cannot be exempted, because a restored leader's entries are what the rule refuses.
