@@ -17,5 +17,18 @@ class CommitWitnessTest {
         record.putInt(60, (int) checksum.getValue());
         assertThat(CommitWitness.decodeRecords(1, record.array()).getPosition(0))
                 .isEqualTo(new CommitWitness.Position(3, 70));
+        // After the records of the groups, that format has revocations.
+        assertThat(CommitWitness.decodeRecords(0, record.array()).getPosition(0))
+                .isEqualTo(new CommitWitness.Position(0, 0));
+    }
+
+    @Test
+    void keepsThePositionOfAGroupThatTheBootstrapMapLacks() {
+        var grown = new CommitWitness(2);
+        assertThat(grown.getPosition(5)).isEqualTo(new CommitWitness.Position(0, 0));
+        grown.recordPosition(5, 3, 40);
+
+        assertThat(CommitWitness.decodeRecords(2, grown.encodeRecords()).getPosition(5))
+                .isEqualTo(new CommitWitness.Position(3, 40));
     }
 }
