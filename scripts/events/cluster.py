@@ -126,6 +126,7 @@ class Cluster:
         hosts_file.write_text("".join(f"{node.host} {node.site}\n" for node in self.nodes))
         options = ["--hosts", hosts_file, "--base-port", CLIENT_PORT, "--data-directory", self.directory / "data"]
         run_command(self.arguments.wold, "deploy", "--dir", self.deployment_directory, *options)
+        self.tls_context.load_verify_locations(self.deployment_directory / "ca.pem")
         for node in self.nodes:
             config_file = node.get_config_file()
             config_file.write_text(f"memory_mib = {self.arguments.memory}\n{config_file.read_text()}")
