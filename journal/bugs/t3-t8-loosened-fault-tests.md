@@ -88,3 +88,4 @@ A model that had made none of these changes read each one.
 | `RecordingClient` records `TABLE_DELETED` as unknown ([H75](h75-replay-without-outcome.md)) | Too wide. Only a transaction's replay needs it, but it also excused an applied plain write or revocation. It now covers transactions alone |
 | The last liveness check resends its token ([H70](h70-liveness-check-conflicts.md)) | As strict. The old client broke the documented retry rule. One timeout of 60 s still covers all tokens |
 | `MemorySnapshotFault` postpones some snapshots ([L3](l3-memory-snapshot.md)) | As strict within the fault model. It excludes only the state in which the simulated crash loses an entry that the restored process commits |
+| `HandoverConflictTest` and four cases of `FalseConflictTest` no longer expect a writer to outlast a lost or late `Resolve` ([L25](l25-false-conflicts.md)) | Weaker about harmless conflicts, because the wait that they asserted was removed on purpose. They now bound those conflicts to 600 ms around a leader change, and a loser's wait to 160 ms and one query |
