@@ -17,18 +17,11 @@ import software.amazon.awssdk.core.util.SdkAutoConstructList;
 import software.amazon.awssdk.core.util.SdkAutoConstructMap;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 
-/** Derives tokens and payload digests. Both outlive the process, so their definitions must never change. */
+/** Derives payload digests. They outlive the process, so their definition must never change. */
 final class Digests {
-    private static final int TOKEN_CHARS = 36;
     private static final Set<String> SET_TYPES = Set.of("SS", "NS", "BS");
 
     private Digests() {}
-
-    /** Returns the token at {@code index} of the chain of {@code idempotencyKey}. */
-    static String deriveToken(String tableName, String idempotencyKey, int index) {
-        return hashParts("token-v1", Stream.of(tableName, idempotencyKey, Integer.toString(index)))
-                .substring(0, TOKEN_CHARS);
-    }
 
     /** Returns a digest that does not depend on the iteration order of maps and sets. */
     static String digestItems(List<TransactWriteItem> items) {

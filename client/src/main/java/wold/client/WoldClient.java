@@ -77,17 +77,6 @@ public final class WoldClient implements AutoCloseable {
         });
     }
 
-    /**
-     * Returns the ClientRequestToken that clients up to 0.2.0 send for {@code idempotencyKey} after {@code tokenIndex}
-     * conflicts.
-     *
-     * @deprecated This client never sends these tokens, so cancelling one does not stop it. Cancel the key instead.
-     */
-    @Deprecated
-    public static String deriveToken(String idempotencyTable, String idempotencyKey, int tokenIndex) {
-        return Digests.deriveToken(idempotencyTable, idempotencyKey, tokenIndex);
-    }
-
     /** As {@link #writeTransaction(String, List, Instant)}, with an idempotency item that never expires. */
     public Outcome writeTransaction(String idempotencyKey, List<TransactWriteItem> items) {
         return writeTransaction(idempotencyKey, items, null);

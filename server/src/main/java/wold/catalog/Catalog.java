@@ -18,9 +18,6 @@ public interface Catalog {
     /** Returns the number of the last table deletion that the cached map has. */
     int getDeletionCount();
 
-    /** Returns whether a release before 0.3.0 may have restored {@code table} from one whose writes clients still resend. */
-    boolean mayHaveUnrecordedRestore(TableDefinition table);
-
     /** Returns a time that the wall clocks of two other sites have passed, by their last readings, or 0 without two readings. */
     long getOtherSitesWallMillis();
 

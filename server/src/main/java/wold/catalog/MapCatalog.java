@@ -83,13 +83,6 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public boolean mayHaveUnrecordedRestore(TableDefinition table) {
-        // An earlier release recorded no activation, and the upgrade counts as a deletion without a tombstone.
-        return table.history().activationMillis() == 0
-                && cache.getMap().tableDeletions().mayLackRecentDeletion(database.getClusterMillis());
-    }
-
-    @Override
     public long getVersion() {
         return cache.getMap().version();
     }
@@ -156,11 +149,8 @@ public final class MapCatalog implements Catalog {
                         // Many clients create their tables at each start, and a delayed creation destroys nothing.
                         return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
                     }
-                    TableDefinition table = stampActivation(
-                            definition.withState(map.nextTableId(), false),
-                            map.tableDeletions()
-                                    .createPointForNewTable(
-                                            definition.name(), map.tables().values()));
+                    TableDefinition table =
+                            stampActivation(map, definition.withState(map.nextTableId(), false), RestorePoint.NONE);
                     onEvaluated.accept(table);
                     return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(table));
                 },
@@ -239,8 +229,9 @@ public final class MapCatalog implements Catalog {
         }
     }
 
-    private TableDefinition stampActivation(TableDefinition table, RestorePoint restorePoint) {
+    private TableDefinition stampActivation(ClusterMap map, TableDefinition table, RestorePoint restorePoint) {
         return table.withHistory(table.history()
+                .withLegacyTableId(map.tableDeletions().findLegacyTableId(table.name()))
                 .withActivation(
                         database.getClusterMillis(), requester == null ? 0 : requester.signedSeconds(), restorePoint));
     }
@@ -255,20 +246,11 @@ public final class MapCatalog implements Catalog {
             if (changed.tables().containsKey(publication.name())) {
                 return new Outcome(map, MapStatus.ALREADY_EXISTS);
             }
-            if (!publication.skipsResendCheck()
-                    && map.tableDeletions()
-                            .mayLackOriginalId(
-                                    publication.name(), publication.sourceTableId(), database.getClusterMillis())) {
-                return new Outcome(map, MapStatus.UNRECORDED_DELETION);
-            }
+
             RestorePoint restorePoint = map.tableDeletions()
-                    .createPointForRestoredTable(
-                            publication.name(),
-                            publication.sourceTableId(),
-                            publication.epoch(),
-                            changed.tables().values());
+                    .createPointForRestoredTable(publication.name(), publication.sourceTableId(), publication.epoch());
             changed = changed.withoutTable(table.name())
-                    .withTable(stampActivation(publication.applyTo(table), restorePoint));
+                    .withTable(stampActivation(map, publication.applyTo(table), restorePoint));
         }
         return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
     }

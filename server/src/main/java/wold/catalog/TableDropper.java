@@ -35,14 +35,6 @@ public final class TableDropper {
                 });
     }
 
-    /** Records a time for the deletions of an earlier release. */
-    public void recordUpgradeTime(Consumer<MapStatus> callback) {
-        metadata.updateMap(
-                map -> MapChange.Outcome.accept(
-                        map.withTableDeletions(map.tableDeletions().withUpgradeTime(database.getClusterMillis()))),
-                callback);
-    }
-
     private void broadcastDrop(TableDefinition table, Consumer<MapStatus> callback) {
         new ShardBroadcast(context, (shard, onResult) -> database.dropTable(table.id(), shard, onResult), status -> {
                     if (status == MapStatus.OK) {
@@ -60,8 +52,7 @@ public final class TableDropper {
         return MapChange.Outcome.accept(
                 present
                         ? map.withoutTable(table.name())
-                                .withTableDeletions(
-                                        map.tableDeletions().withDeletion(table, database.getClusterMillis()))
+                                .withTableDeletions(map.tableDeletions().withDeletion(table))
                         : map);
     }
 }

@@ -11,7 +11,6 @@ import wold.item.TableDefinition;
  * @param stagingTableId the {@link TableDefinition#computeUuid} that the staging table must have, or null for any
  * @param sourceTableId that of the table that was backed up, or null if it is unknown
  * @param epoch of the backup's snapshot, or 0 if that is not known to be in the cluster's history
- * @param skipsResendCheck whether no client can resend a write that the items have to a table of this name
  */
 public record TablePublication(
         String stagingName,
@@ -21,8 +20,7 @@ public record TablePublication(
         @Nullable String timeToLiveAttribute,
         ConflictMode conflictMode,
         @Nullable UUID sourceTableId,
-        int epoch,
-        boolean skipsResendCheck) {
+        int epoch) {
     boolean matchesTable(TableDefinition staging) {
         return stagingTableId == null || stagingTableId.equals(staging.computeUuid());
     }

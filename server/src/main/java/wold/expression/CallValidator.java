@@ -23,10 +23,8 @@ final class CallValidator {
 
     private final ExpressionKind kind;
     private final Placeholders placeholders;
-    private final Dialect dialect;
 
-    CallValidator(ExpressionKind kind, Placeholders placeholders, Dialect dialect) {
-        this.dialect = dialect;
+    CallValidator(ExpressionKind kind, Placeholders placeholders) {
         this.kind = kind;
         this.placeholders = placeholders;
     }
@@ -84,14 +82,14 @@ final class CallValidator {
         requireTypes(new Call(call.opcode(), List.of(typeName)), EnumSet.of(S));
         if (typeName instanceof Constant(int valueIndex)) {
             placeholders.addCheck(new ValueCheck.TypeName(kind, valueIndex));
-        } else if (dialect != Dialect.LENIENT) {
+        } else {
             throw kind.createError(ValueCheck.formatTypeError(call.opcode(), "document path"));
         }
     }
 
     private void checkListAppend(Call call) {
         for (SyntaxNode argument : call.arguments()) {
-            if (argument instanceof Call inner && inner.opcode() == Opcode.LIST_APPEND && dialect != Dialect.LENIENT) {
+            if (argument instanceof Call inner && inner.opcode() == Opcode.LIST_APPEND) {
                 throw kind.createError(formatMisuse(inner));
             }
         }

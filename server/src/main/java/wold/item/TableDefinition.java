@@ -63,7 +63,7 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 deleting,
                 conflictMode,
-                new TableHistory(0, 0, 0, true, RestorePoint.NONE));
+                new TableHistory(0, 0, 0, true, RestorePoint.NONE, 0));
     }
 
     public TableDefinition withHistory(TableHistory newHistory) {
@@ -78,12 +78,6 @@ public record TableDefinition(
                 deleting,
                 conflictMode,
                 newHistory);
-    }
-
-    /** Returns the id by which the ledger identifies this table's plain writes. */
-    public int getOriginalId() {
-        int originalId = history.restorePoint().originalTableId();
-        return originalId == 0 ? id : originalId;
     }
 
     /** Returns the TableId of the API, which also differs between the tables of two clusters. */

@@ -7,32 +7,41 @@ package wold.item;
  * @param activationSignedSeconds the date of the request that gave it the name, by its client's clock, or 0
  * @param settingsVersion the number of changes of its settings
  * @param restored whether it was a staging table, which a restore loaded and then published
+ * @param legacyTableId the id by which releases before 0.4.0 identified plain writes to this name in the ledger, or 0
  */
 public record TableHistory(
         long activationMillis,
         long activationSignedSeconds,
         int settingsVersion,
         boolean restored,
-        RestorePoint restorePoint) {
-    public static final TableHistory EMPTY = new TableHistory(0, 0, 0, false, RestorePoint.NONE);
+        RestorePoint restorePoint,
+        int legacyTableId) {
+    public static final TableHistory EMPTY = new TableHistory(0, 0, 0, false, RestorePoint.NONE, 0);
 
     public static final int DATE_RESOLUTION_MILLIS = 1_000;
 
     public TableHistory withNextSettingsVersion() {
-        return new TableHistory(activationMillis, activationSignedSeconds, settingsVersion + 1, restored, restorePoint);
+        return new TableHistory(
+                activationMillis, activationSignedSeconds, settingsVersion + 1, restored, restorePoint, legacyTableId);
     }
 
     public TableHistory withActivationMillis(long clusterMillis) {
-        return new TableHistory(clusterMillis, activationSignedSeconds, settingsVersion, restored, restorePoint);
+        return new TableHistory(
+                clusterMillis, activationSignedSeconds, settingsVersion, restored, restorePoint, legacyTableId);
     }
 
     /** Records that the table gets its name at {@code clusterMillis}. */
     public TableHistory withActivation(long clusterMillis, long signedSeconds, RestorePoint newRestorePoint) {
-        return new TableHistory(clusterMillis, Math.max(0, signedSeconds), settingsVersion, restored, newRestorePoint);
+        return new TableHistory(
+                clusterMillis, Math.max(0, signedSeconds), settingsVersion, restored, newRestorePoint, legacyTableId);
     }
 
     /** Returns the time from {@code clusterMillis} until the clock that dated the activation must show a later date. */
     public int getMillisUntilLaterDate(long clusterMillis) {
         return Math.clamp(activationMillis + DATE_RESOLUTION_MILLIS - clusterMillis, 0, DATE_RESOLUTION_MILLIS);
+    }
+
+    public TableHistory withLegacyTableId(int id) {
+        return new TableHistory(activationMillis, activationSignedSeconds, settingsVersion, restored, restorePoint, id);
     }
 }

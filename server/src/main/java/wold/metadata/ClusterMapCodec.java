@@ -112,12 +112,14 @@ public final class ClusterMapCodec {
                 version,
                 topology,
                 nextTableId,
-                indexBy(readList(reader, ClusterMapCodec::readTable), TableDefinition::name),
+                indexBy(readList(reader, source -> readTable(source, formatVersion)), TableDefinition::name),
                 indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id),
                 switch (formatVersion) {
                     case 1 -> new InheritedTables(nextTableId, List.of());
                     case 2 -> InheritedTables.NONE;
-                    default -> new InheritedTables(reader.readVarint(), readList(reader, ClusterMapCodec::readTable));
+                    default ->
+                        new InheritedTables(
+                                reader.readVarint(), readList(reader, source -> readTable(source, formatVersion)));
                 },
                 formatVersion < 3
                         ? ExecutedCalls.NONE
@@ -125,7 +127,7 @@ public final class ClusterMapCodec {
                                 reader,
                                 source -> new ExecutedCalls.Entry(
                                         source.readLong(), source.readVarlong(), source.readBoolean()))),
-                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader));
+                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader, formatVersion));
     }
 
     private static ByteWriter encodeCatalog(ClusterMap map) {
@@ -278,11 +280,12 @@ public final class ClusterMapCodec {
                 | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
         writer.writeVarint(history.activationMillis())
                 .writeVarint(history.activationSignedSeconds())
-                .writeVarint(history.settingsVersion());
+                .writeVarint(history.settingsVersion())
+                .writeVarint(history.legacyTableId());
         history.restorePoint().writeTo(writer);
     }
 
-    private static TableDefinition readTable(ByteReader reader) {
+    private static TableDefinition readTable(ByteReader reader, int formatVersion) {
         int id = reader.readVarint();
         String name = readString(reader);
         KeyAttribute partitionKey = readKeyAttribute(reader);
@@ -301,14 +304,24 @@ public final class ClusterMapCodec {
                 timeToLiveAttribute,
                 (flags & DELETING_FLAG) != 0,
                 (flags & PIPELINED_FLAG) != 0 ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE,
-                (flags & HISTORY_FLAG) == 0
-                        ? TableHistory.EMPTY
-                        : new TableHistory(
-                                reader.readVarlong(),
-                                reader.readVarlong(),
-                                reader.readVarint(),
-                                (flags & RESTORED_FLAG) != 0,
-                                RestorePoint.readFrom(reader)));
+                readHistory(reader, flags, formatVersion < 4 ? id : 0));
+    }
+
+    private static TableHistory readHistory(ByteReader reader, int flags, int defaultLegacyTableId) {
+        if ((flags & HISTORY_FLAG) == 0) {
+            return TableHistory.EMPTY.withLegacyTableId(defaultLegacyTableId);
+        }
+        long activationMillis = reader.readVarlong();
+        long signedSeconds = reader.readVarlong();
+        int settingsVersion = reader.readVarint();
+        int legacyTableId = reader.readVarint();
+        return new TableHistory(
+                activationMillis,
+                signedSeconds,
+                settingsVersion,
+                (flags & RESTORED_FLAG) != 0,
+                RestorePoint.readFrom(reader),
+                legacyTableId == 0 ? defaultLegacyTableId : legacyTableId);
     }
 
     private static void writeKeyAttribute(ByteWriter writer, KeyAttribute attribute) {

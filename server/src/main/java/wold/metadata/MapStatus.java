@@ -10,8 +10,7 @@ public enum MapStatus {
     NOT_FOUND,
     /** The table has deletion protection, or the key is the last one with admin rights. */
     PROTECTED,
-    /** A restored table could apply the resend of a plain write to a deleted table that has no tombstone. */
-    UNRECORDED_DELETION,
+
     /** Another table, key or node would exceed the size limit of the cluster map. */
     LIMIT_EXCEEDED,
     /** The map that would have been changed does not have the requester's access key. */

@@ -3,7 +3,6 @@ package wold.metadata;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -12,35 +11,27 @@ import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
-import wold.time.ClusterClock;
 
 /**
  * The last deletion of each recently deleted table name, from which the next table of that name gets its {@link RestorePoint}.
  *
  * @param count the number of the last deletion
  * @param evictedNumber the number of the last deletion whose tombstone was evicted, or 0
- * @param evictedMillis a cluster time that follows each deletion without a tombstone, if {@code evictedNumber} is positive
  * @param tombstones oldest first
  */
-public record TableDeletions(int count, int evictedNumber, long evictedMillis, List<Tombstone> tombstones) {
+public record TableDeletions(int count, int evictedNumber, List<Tombstone> tombstones) {
     /**
      * The ten minutes in which a client may resend a write, ten for which that request's signature can be valid, and two
      * that cover the drift of monotonic clocks and the rest of a ledger record's lifetime.
      */
     public static final Duration RESEND_WINDOW = Duration.ofMinutes(22);
 
-    /** The {@code evictedMillis} of an upgraded cluster until its controller has recorded a time. */
-    private static final long UNKNOWN_MILLIS = Long.MAX_VALUE;
-
-    static final TableDeletions NONE = new TableDeletions(0, 0, 0, List.of());
+    static final TableDeletions NONE = new TableDeletions(0, 0, List.of());
 
     /** For a map of a release before 0.3.0, which may have deleted a table of any name without a tombstone. */
-    static final TableDeletions UNRECORDED = new TableDeletions(1, 1, UNKNOWN_MILLIS, List.of());
+    static final TableDeletions UNRECORDED = new TableDeletions(1, 1, List.of());
 
     static final int MAX_TOMBSTONE_COUNT = 1_024;
-
-    /** Separates the ids from names' hashes from the ids of tables. */
-    private static final int MIN_HASH_ID = 1 << 30;
 
     /** Exceeds the deletions that a recovery can lose. */
     private static final int RECOVERY_GAP = 1 << 16;
@@ -51,30 +42,14 @@ public record TableDeletions(int count, int evictedNumber, long evictedMillis, L
      * @param tableUuidHigh the high half of its {@link TableDefinition#computeUuid}
      * @param previousNumber at least the number of the preceding deletion of that name
      */
-    public record Tombstone(
-            long nameHash,
-            long tableUuidHigh,
-            int originalTableId,
-            int number,
-            int previousNumber,
-            long clusterMillis) {
-        Tombstone withMaxTime(long maxMillis) {
-            return new Tombstone(
-                    nameHash,
-                    tableUuidHigh,
-                    originalTableId,
-                    number,
-                    previousNumber,
-                    Math.min(clusterMillis, maxMillis));
-        }
-
+    public record Tombstone(long nameHash, long tableUuidHigh, int legacyTableId, int number, int previousNumber) {
         boolean isOfTable(@Nullable UUID tableId) {
             return tableId != null && tableId.getMostSignificantBits() == tableUuidHigh;
         }
     }
 
     /** No client writes a staging table, so it needs no tombstone. */
-    public TableDeletions withDeletion(TableDefinition table, long clusterMillis) {
+    public TableDeletions withDeletion(TableDefinition table) {
         if (TableDefinition.isStagingName(table.name())) {
             return this;
         }
@@ -84,83 +59,34 @@ public record TableDeletions(int count, int evictedNumber, long evictedMillis, L
         kept.add(new Tombstone(
                 previous.nameHash(),
                 table.computeUuid().getMostSignificantBits(),
-                table.getOriginalId(),
+                table.history().legacyTableId(),
                 count + 1,
-                previous.number(),
-                clusterMillis));
-        if (kept.size() <= MAX_TOMBSTONE_COUNT) {
-            return new TableDeletions(count + 1, evictedNumber, evictedMillis, List.copyOf(kept));
+                previous.number()));
+        // Only the names from before an upgrade have a legacy id, so their number is bounded.
+        List<Tombstone> evictable = kept.stream()
+                .filter(tombstone -> tombstone.legacyTableId() == 0)
+                .toList();
+        if (evictable.size() <= MAX_TOMBSTONE_COUNT) {
+            return new TableDeletions(count + 1, evictedNumber, List.copyOf(kept));
         }
-        Tombstone evicted = kept.removeFirst();
-        return new TableDeletions(
-                count + 1, evicted.number(), Math.max(evictedMillis, evicted.clusterMillis()), List.copyOf(kept));
+        kept.remove(evictable.getFirst());
+        return new TableDeletions(count + 1, evictable.getFirst().number(), List.copyOf(kept));
     }
 
-    public boolean lacksUpgradeTime() {
-        return evictedMillis == UNKNOWN_MILLIS;
+    /** Makes the next deletion follow every ledger record, including those that have the count of a lost map. */
+    public TableDeletions withRecoveryGap() {
+        return new TableDeletions(count + RECOVERY_GAP, evictedNumber, tombstones);
     }
 
-    /** Records that an earlier release's deletions precede {@code clusterMillis}, unless a time is recorded. */
-    public TableDeletions withUpgradeTime(long clusterMillis) {
-        return lacksUpgradeTime() ? new TableDeletions(count, evictedNumber, clusterMillis, tombstones) : this;
-    }
-
-    /** Returns whether clients may still resend writes to a deleted table that has no tombstone. */
-    public boolean mayLackRecentDeletion(long clusterMillis) {
-        return lacksUpgradeTime()
-                || (evictedNumber > 0
-                        && ClusterClock.getElapsedMillis(evictedMillis, clusterMillis) < RESEND_WINDOW.toMillis());
-    }
-
-    /**
-     * Returns whether a table that is restored as {@code name} may have plain writes whose resends it cannot find in the ledger.
-     * Only a backup of the last deleted table of that name is known to have the original id in its tombstone.
-     */
-    public boolean mayLackOriginalId(String name, @Nullable UUID sourceTableId, long clusterMillis) {
-        return mayLackRecentDeletion(clusterMillis) && !findTombstone(name).isOfTable(sourceTableId);
-    }
-
-    /**
-     * Makes the next deletion follow every ledger record, including those that have the count of a lost map. Cluster time
-     * continues from {@code clusterMillis}, which can precede the recorded times.
-     */
-    public TableDeletions withRecoveryGap(long clusterMillis) {
-        return new TableDeletions(
-                count + RECOVERY_GAP,
-                evictedNumber,
-                Math.min(evictedMillis, clusterMillis),
-                tombstones.stream()
-                        .map(tombstone -> tombstone.withMaxTime(clusterMillis))
-                        .toList());
-    }
-
-    public RestorePoint createPointForNewTable(String name, Collection<TableDefinition> tables) {
-        return new RestorePoint(selectOriginalId(findTombstone(name), tables), 0, 0, 0);
+    /** Returns the {@link wold.item.TableHistory#legacyTableId} for the next table of this name. */
+    public int findLegacyTableId(String name) {
+        return findTombstone(name).legacyTableId();
     }
 
     /** The table's items are those of {@code sourceTableId} in the snapshot of {@code epoch}. */
-    public RestorePoint createPointForRestoredTable(
-            String name, @Nullable UUID sourceTableId, int epoch, Collection<TableDefinition> tables) {
+    public RestorePoint createPointForRestoredTable(String name, @Nullable UUID sourceTableId, int epoch) {
         Tombstone last = findTombstone(name);
-        return new RestorePoint(
-                selectOriginalId(last, tables),
-                last.number(),
-                last.previousNumber(),
-                last.isOfTable(sourceTableId) ? epoch : 0);
-    }
-
-    /**
-     * A name without a tombstone gets its id from its hash, and so gets the same one after an eviction. Returns 0, for the
-     * table's own id, if another name has that id.
-     */
-    private int selectOriginalId(Tombstone last, Collection<TableDefinition> tables) {
-        if (last.originalTableId() != 0) {
-            return last.originalTableId();
-        }
-        int hashId = (int) (last.nameHash() & (MIN_HASH_ID - 1)) | MIN_HASH_ID;
-        boolean isUsed = tables.stream().anyMatch(table -> table.getOriginalId() == hashId)
-                || tombstones.stream().anyMatch(tombstone -> tombstone.originalTableId() == hashId);
-        return isUsed ? 0 : hashId;
+        return new RestorePoint(last.number(), last.previousNumber(), last.isOfTable(sourceTableId) ? epoch : 0);
     }
 
     /** A name without a tombstone may have had an evicted one, of an unknown table. */
@@ -170,34 +96,39 @@ public record TableDeletions(int count, int evictedNumber, long evictedMillis, L
         return tombstones.stream()
                 .filter(tombstone -> tombstone.nameHash() == nameHash)
                 .findFirst()
-                .orElse(new Tombstone(nameHash, 0, 0, evictedNumber, evictedNumber, evictedMillis));
+                .orElse(new Tombstone(nameHash, 0, 0, evictedNumber, evictedNumber));
     }
 
     void writeTo(ByteWriter writer) {
         ClusterMapCodec.writeList(
-                writer.writeVarint(count).writeVarint(evictedNumber).writeVarint(evictedMillis),
+                writer.writeVarint(count).writeVarint(evictedNumber),
                 tombstones,
                 (target, tombstone) -> target.writeLong(tombstone.nameHash())
                         .writeLong(tombstone.tableUuidHigh())
-                        .writeVarint(tombstone.originalTableId())
+                        .writeVarint(tombstone.legacyTableId())
                         .writeVarint(tombstone.number())
-                        .writeVarint(tombstone.previousNumber())
-                        .writeVarint(tombstone.clusterMillis()));
+                        .writeVarint(tombstone.previousNumber()));
     }
 
-    static TableDeletions readFrom(ByteReader reader) {
-        return new TableDeletions(
-                reader.readVarint(),
-                reader.readVarint(),
-                reader.readVarlong(),
-                ClusterMapCodec.readList(
-                        reader,
-                        source -> new Tombstone(
-                                source.readLong(),
-                                source.readLong(),
-                                source.readVarint(),
-                                source.readVarint(),
-                                source.readVarint(),
-                                source.readVarlong())));
+    static TableDeletions readFrom(ByteReader reader, int formatVersion) {
+        int count = reader.readVarint();
+        int evictedNumber = reader.readVarint();
+        skipClusterTime(reader, formatVersion);
+        return new TableDeletions(count, evictedNumber, ClusterMapCodec.readList(reader, source -> {
+            var tombstone = new Tombstone(
+                    source.readLong(),
+                    source.readLong(),
+                    source.readVarint(),
+                    source.readVarint(),
+                    source.readVarint());
+            skipClusterTime(source, formatVersion);
+            return tombstone;
+        }));
+    }
+
+    private static void skipClusterTime(ByteReader reader, int formatVersion) {
+        if (formatVersion == 3) {
+            reader.readVarlong();
+        }
     }
 }

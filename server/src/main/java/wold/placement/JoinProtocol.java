@@ -52,7 +52,7 @@ final class JoinProtocol {
             switch (status) {
                 case OK -> context.sendMessage(member.id(), context.cache().getEncodedMap(List.of()));
                 case UNAUTHORIZED, REPEATED, UNAVAILABLE -> {}
-                case ALREADY_EXISTS, NOT_FOUND, PROTECTED, LIMIT_EXCEEDED, UNRECORDED_DELETION -> refuseJoin(member);
+                case ALREADY_EXISTS, NOT_FOUND, PROTECTED, LIMIT_EXCEEDED -> refuseJoin(member);
             }
         });
     }

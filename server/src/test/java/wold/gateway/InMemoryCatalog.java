@@ -58,11 +58,6 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public boolean mayHaveUnrecordedRestore(TableDefinition table) {
-        return false;
-    }
-
-    @Override
     public long getVersion() {
         return 0;
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.ConflictMode;
@@ -12,7 +11,6 @@ import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.ledger.RecordOrigin;
 import wold.routing.Topologies;
-import wold.time.ClusterClock;
 
 class TableDeletionsTest {
     private static final TableDefinition ACCOUNTS = createTable(7, "accounts");
@@ -20,10 +18,10 @@ class TableDeletionsTest {
 
     @Test
     void confirmsNoEarlierWriteAfterTheTombstoneIsEvicted() {
-        TableDeletions deletions = TableDeletions.NONE.withDeletion(ACCOUNTS, 5);
+        TableDeletions deletions = TableDeletions.NONE.withDeletion(ACCOUNTS);
         for (int index = 0; index < TableDeletions.MAX_TOMBSTONE_COUNT; index++) {
-            assertThat(createRestorePoint(deletions).originalTableId()).isEqualTo(ACCOUNTS.id());
-            deletions = deletions.withDeletion(createTable(8 + index, "other" + index), 1_000);
+            assertThat(createRestorePoint(deletions).epoch()).isOne();
+            deletions = deletions.withDeletion(createTable(8 + index, "other" + index));
         }
         assertThat(deletions.tombstones()).hasSize(TableDeletions.MAX_TOMBSTONE_COUNT);
         assertThat(RecordOrigin.createOrigin(0, 0).mayBeRevertedBy(createRestorePoint(deletions), deletions.count()))
@@ -31,24 +29,26 @@ class TableDeletionsTest {
 
         var writer = new ByteWriter(0);
         deletions.writeTo(writer);
-        assertThat(TableDeletions.readFrom(new ByteReader(writer.toByteArray())))
+        assertThat(TableDeletions.readFrom(new ByteReader(writer.toByteArray()), 4))
                 .isEqualTo(deletions);
     }
 
     @Test
-    void reportsAMissingOriginalIdUntilTheEvictedDeletionIsOld() {
-        TableDeletions deletions = TableDeletions.NONE.withDeletion(ACCOUNTS, 5);
-        for (int index = 0; index < TableDeletions.MAX_TOMBSTONE_COUNT; index++) {
-            assertThat(mayLackOriginalId(deletions, 5)).isFalse();
-            deletions = deletions.withDeletion(createTable(8 + index, "other" + index), 1_000);
+    void keepsTheLegacyIdOfANameAfterManyDeletions() {
+        TableDeletions deletions = TableDeletions.NONE.withDeletion(
+                ACCOUNTS.withHistory(ACCOUNTS.history().withLegacyTableId(5)));
+        for (int index = 0; index <= TableDeletions.MAX_TOMBSTONE_COUNT; index++) {
+            deletions = deletions.withDeletion(createTable(8 + index, "other" + index));
         }
-        assertThat(mayLackOriginalId(deletions, 5 + WINDOW_MILLIS - 1)).isTrue();
-        assertThat(mayLackOriginalId(deletions, 5 + WINDOW_MILLIS)).isFalse();
+
+        assertThat(deletions.tombstones()).hasSize(TableDeletions.MAX_TOMBSTONE_COUNT + 1);
+        assertThat(deletions.findLegacyTableId(ACCOUNTS.name())).isEqualTo(5);
+        assertThat(deletions.findLegacyTableId("other0")).isZero();
     }
 
     @Test
     void numbersADeletionAfterThoseThatARecoveryLost() {
-        TableDeletions deletions = TableDeletions.NONE.withRecoveryGap(0).withDeletion(ACCOUNTS, 5);
+        TableDeletions deletions = TableDeletions.NONE.withRecoveryGap().withDeletion(ACCOUNTS);
         RecordOrigin origin = RecordOrigin.createOrigin(0, 3).withEpoch(1);
         assertThat(origin.mayBeRevertedBy(createRestorePoint(deletions), deletions.count()))
                 .isTrue();
@@ -62,67 +62,6 @@ class TableDeletionsTest {
                 .isTrue();
         assertThat(RecordOrigin.createOrigin(0, deletions.count()).mayBeRevertedBy(restorePoint, deletions.count()))
                 .isFalse();
-    }
-
-    @Test
-    void reportsAMissingOriginalIdOfATableThatAnEarlierReleaseDeleted() {
-        TableDeletions deletions = decodeDeletionsOfFormat2();
-        assertThat(mayLackOriginalId(deletions, 100 * WINDOW_MILLIS)).isTrue();
-        deletions = deletions.withUpgradeTime(5).withUpgradeTime(1_000);
-        assertThat(mayLackOriginalId(deletions, 5 + WINDOW_MILLIS - 1)).isTrue();
-        assertThat(mayLackOriginalId(deletions, 5 + WINDOW_MILLIS)).isFalse();
-    }
-
-    @Test
-    void knowsTheOriginalIdAfterAnUpgradeOnlyForABackupOfTheLastDeletedTable() {
-        TableDeletions deletions = decodeDeletionsOfFormat2().withUpgradeTime(5);
-        assertThat(mayLackOriginalId(deletions.withDeletion(ACCOUNTS, 6), 7)).isFalse();
-        assertThat(mayLackOriginalId(deletions.withDeletion(createTable(8, ACCOUNTS.name()), 6), 7))
-                .isTrue();
-    }
-
-    @Test
-    void measuresTheAgeOfADeletionAcrossARestartAndARecovery() {
-        long skipMillis = ClusterClock.RESTART_SKIP_MILLIS;
-        TableDeletions deletions = decodeDeletionsOfFormat2().withUpgradeTime(skipMillis);
-        assertThat(deletions.mayLackRecentDeletion(2 * skipMillis + WINDOW_MILLIS - 1))
-                .isTrue();
-        assertThat(deletions.mayLackRecentDeletion(2 * skipMillis + WINDOW_MILLIS))
-                .isFalse();
-
-        deletions = deletions.withDeletion(ACCOUNTS, skipMillis).withRecoveryGap(5);
-        assertThat(deletions.mayLackRecentDeletion(5 + WINDOW_MILLIS - 1)).isTrue();
-        assertThat(deletions.mayLackRecentDeletion(5 + WINDOW_MILLIS)).isFalse();
-        assertThat(deletions.tombstones().getFirst().clusterMillis()).isEqualTo(5);
-    }
-
-    @Test
-    void givesNoNameTheOriginalIdOfAnother() {
-        int hashId = TableDeletions.NONE
-                .createPointForNewTable("accounts", List.of())
-                .originalTableId();
-        TableDefinition other = createTable(hashId, "other");
-
-        assertThat(hashId).isPositive();
-        assertThat(TableDeletions.NONE.createPointForNewTable("accounts", List.of(other)))
-                .isEqualTo(RestorePoint.NONE);
-        assertThat(TableDeletions.NONE.withDeletion(other, 5).createPointForNewTable("accounts", List.of()))
-                .isEqualTo(RestorePoint.NONE);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "L8: an earlier release keeps neither the name nor the id of a deleted table",
-            withExceptions = AssertionError.class)
-    void givesANewTableTheIdOfOneThatAnEarlierReleaseDeleted() {
-        assertThat(decodeDeletionsOfFormat2()
-                        .createPointForNewTable(ACCOUNTS.name(), List.of())
-                        .originalTableId())
-                .isEqualTo(ACCOUNTS.id());
-    }
-
-    private static boolean mayLackOriginalId(TableDeletions deletions, long clusterMillis) {
-        return deletions.mayLackOriginalId(ACCOUNTS.name(), ACCOUNTS.computeUuid(), clusterMillis);
     }
 
     private static TableDeletions decodeDeletionsOfFormat2() {
@@ -142,7 +81,7 @@ class TableDeletionsTest {
     }
 
     private static RestorePoint createRestorePoint(TableDeletions deletions) {
-        return deletions.createPointForRestoredTable(ACCOUNTS.name(), ACCOUNTS.computeUuid(), 1, List.of());
+        return deletions.createPointForRestoredTable(ACCOUNTS.name(), ACCOUNTS.computeUuid(), 1);
     }
 
     private static TableDefinition createTable(int id, String name) {

@@ -2,7 +2,6 @@ package wold.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -19,10 +18,7 @@ import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapStatus;
-import wold.metadata.MetadataClient;
-import wold.metadata.TableDeletions;
 import wold.routing.Topologies;
-import wold.transaction.protocol.ItemChange;
 
 class CatalogTest {
     private static final int SHARD_COUNT = 600;
@@ -56,7 +52,7 @@ class CatalogTest {
         int firstId = catalog.getTable("first.staging").id();
         List<TablePublication> changes = Stream.of("first", "second")
                 .map(name -> new TablePublication(
-                        name + ".staging", null, name, false, null, ConflictMode.EXCLUSIVE, null, 0, false))
+                        name + ".staging", null, name, false, null, ConflictMode.EXCLUSIVE, null, 0))
                 .toList();
         assertThat(cluster.awaitStatus(callback -> catalog.publishTables(changes, callback)))
                 .isEqualTo(MapStatus.ALREADY_EXISTS);
@@ -72,33 +68,6 @@ class CatalogTest {
         assertThat(tables).containsOnlyKeys("first", "second");
         assertThat(tables.get("first").id()).isEqualTo(firstId);
         assertThat(tables.values()).allMatch(table -> table.history().restored());
-    }
-
-    @Test
-    void distrustsTheTablesOfAnEarlierReleaseFor22MinutesAfterTheUpgrade() {
-        createTable("staging");
-        ClusterMap map = cluster.getHost(6).getMap();
-        TableDefinition inherited = createDefinition("inherited", false, null).withState(map.nextTableId(), false);
-        ItemChange upgrade = MetadataClient.createReplacement(map.withTable(inherited)
-                .withTableDeletions(new TableDeletions(1, 1, Long.MAX_VALUE, List.of()))
-                .withVersion(map.version() + 1));
-        cluster.database.items.put(upgrade.key(), upgrade.value());
-        cluster.database.clusterMillis = Duration.ofDays(1).toMillis();
-        cluster.runFor(15_000);
-        createTable("new");
-        var publications = List.of(
-                new TablePublication("staging", null, "accounts", false, null, ConflictMode.EXCLUSIVE, null, 0, false));
-
-        cluster.database.clusterMillis += Duration.ofMinutes(22).toMillis() - 1;
-        assertThat(cluster.awaitStatus(callback -> catalog.publishTables(publications, callback)))
-                .isEqualTo(MapStatus.UNRECORDED_DELETION);
-        assertThat(catalog.mayHaveUnrecordedRestore(inherited)).isTrue();
-        assertThat(catalog.mayHaveUnrecordedRestore(catalog.getTable("new"))).isFalse();
-
-        cluster.database.clusterMillis++;
-        assertThat(cluster.awaitStatus(callback -> catalog.publishTables(publications, callback)))
-                .isEqualTo(MapStatus.OK);
-        assertThat(catalog.mayHaveUnrecordedRestore(inherited)).isFalse();
     }
 
     @Test

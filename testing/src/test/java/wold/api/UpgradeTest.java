@@ -6,8 +6,6 @@ import static software.amazon.awssdk.services.dynamodb.model.AttributeValue.from
 import static software.amazon.awssdk.services.dynamodb.model.AttributeValue.fromS;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -135,41 +133,6 @@ class UpgradeTest {
         }
     }
 
-    /** Nothing in the data of release 0.2.0 shows whether it restored {@code accounts} from a table that it then deleted. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void waitsForTokensBeforeRenamingATableOfAnEarlierRelease(boolean skipsTokenWait) throws Exception {
-        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            lock.lock();
-            extractArchive(2);
-            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
-                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
-                Path backup = directory.resolve("backup");
-                var log = new StringWriter();
-                assertThat(runCommand(log, "backup", "--table=accounts", "--output=" + backup))
-                        .isZero();
-                Thread restore = Thread.ofPlatform()
-                        .daemon()
-                        .start(() -> runCommand(
-                                log,
-                                "restore",
-                                "--table=accounts:original",
-                                "--input=" + backup,
-                                "--skip-token-wait=" + skipsTokenWait));
-                try {
-                    while (restore.isAlive() && !log.toString().contains("Waiting")) {
-                        Thread.sleep(50);
-                    }
-                    assertThat(log.toString()).containsPattern("Waiting 1[23][0-9][0-9] s");
-                    assertThat(client.listTables().tableNames()).doesNotContain("original");
-                } finally {
-                    restore.interrupt();
-                    restore.join();
-                }
-            }
-        }
-    }
-
     @Test
     void keepsThePlainWriteRecordsRevocationsAndMapOfFormat3() throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -249,12 +212,6 @@ class UpgradeTest {
     private void rollBackCluster() {
         assertThat(Main.createCommandLine().execute("cluster", "rollback", "--dir=" + directory))
                 .isZero();
-    }
-
-    private int runCommand(StringWriter log, String... arguments) {
-        List<String> allArguments = new ArrayList<>(List.of(arguments));
-        allArguments.add("--cluster=" + directory.resolve("cluster.json"));
-        return Main.createCommandLine().setErr(new PrintWriter(log)).execute(allArguments.toArray(String[]::new));
     }
 
     private void startAndAssertStatus(Predicate<ClusterStatus> isExpected) throws Exception {

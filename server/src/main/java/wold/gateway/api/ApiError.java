@@ -24,7 +24,7 @@ public enum ApiError {
     REQUEST_TOO_LARGE(413, Namespace.SERVICE + "RequestEntityTooLargeException", "message"),
     RESOURCE_NOT_FOUND(400, Namespace.DYNAMODB + "ResourceNotFoundException", "message"),
     RESOURCE_IN_USE(400, Namespace.DYNAMODB + "ResourceInUseException", "message"),
-    TABLE_IN_USE(400, Namespace.DYNAMODB + "TableInUseException", "message"),
+
     CONDITIONAL_CHECK_FAILED(400, Namespace.DYNAMODB + "ConditionalCheckFailedException", "message"),
     TRANSACTION_CONFLICT(400, Namespace.DYNAMODB + "TransactionConflictException", "message"),
     TRANSACTION_CANCELED(400, Namespace.DYNAMODB + "TransactionCanceledException", "Message"),

@@ -113,10 +113,7 @@ public final class Failures {
             case PROTECTED -> ApiError.VALIDATION.toResponse(subject + " cannot be deleted: " + protection);
             case LIMIT_EXCEEDED ->
                 ApiError.LIMIT_EXCEEDED.toResponse("The cluster's metadata has no room for " + subject);
-            case UNRECORDED_DELETION ->
-                ApiError.TABLE_IN_USE.toResponse(
-                        subject
-                                + " may replace a recently deleted table whose plain writes the cluster cannot identify, so their resends could apply twice");
+
             case UNAUTHORIZED -> UNKNOWN_KEY;
             case REPEATED -> REPEATED_CALL;
             case UNAVAILABLE -> UNKNOWN;

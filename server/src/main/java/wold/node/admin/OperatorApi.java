@@ -161,7 +161,7 @@ public final class OperatorApi {
                             case PROTECTED ->
                                 ApiError.VALIDATION.toResponse(
                                         "The node's site has no other active node to take its replicas; add one first");
-                            case UNAVAILABLE, ALREADY_EXISTS, LIMIT_EXCEEDED, UNRECORDED_DELETION ->
+                            case UNAVAILABLE, ALREADY_EXISTS, LIMIT_EXCEEDED ->
                                 ApiError.UNAVAILABLE.toResponse("The metadata group answered " + status);
                         }));
     }

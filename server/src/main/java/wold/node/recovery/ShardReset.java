@@ -61,7 +61,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         // This version supersedes every lost one that a cache or an older disk still holds.
         ClusterMap newMap = mapReset.applyTo(map, requesterKey.id())
                 .withVersion(Generations.getFirstTerm(order.generation()))
-                .withTableDeletions(map.tableDeletions().withRecoveryGap(clusterMillis))
+                .withTableDeletions(map.tableDeletions().withRecoveryGap())
                 .withMinNextTableId(order.generation() * IDS_PER_GENERATION);
         // After a restart of all nodes, cluster time continues from a replica that can be older than the cached map.
         for (TableDefinition table : newMap.tables().values()) {

@@ -99,10 +99,7 @@ public final class Controller {
         if (!updating && !planTopology(map).equals(map.topology())) {
             updateTopology();
         }
-        if (!updating && map.tableDeletions().lacksUpgradeTime()) {
-            updating = true;
-            dropper.recordUpgradeTime(_ -> updating = false);
-        }
+
         if (!dropping) {
             map.tables().values().stream()
                     .filter(TableDefinition::deleting)

@@ -94,18 +94,10 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
-    public void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback) {
-        sendRequest(
-                getKeyShard(operation.key()),
-                new Request.Write(requestId, operation, 0, true, resendContext),
-                callback);
-    }
-
-    @Override
     public void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback) {
         sendRequest(
                 getKeyShard(operation.key()),
-                new Request.Write(requestId, operation, requests.getRoundTripMillis(), false, resendContext),
+                new Request.Write(requestId, operation, requests.getRoundTripMillis(), resendContext),
                 callback);
     }
 

@@ -1,12 +1,12 @@
 package wold.transaction.participant;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
-import wold.item.RestorePoint;
 import wold.ledger.LedgerEntry;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
@@ -68,7 +68,15 @@ public final class PlainWriter {
     private void evaluateWrite(ShardLeader leader, Caller caller, Request.Write write) {
         Operation operation = write.operation();
         WriteId id = write.requestId();
-        Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(write);
+        Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(operation, 0);
+        if (id != null && id.legacy() instanceof WriteId.Legacy legacy) {
+            var legacyId = new WriteId(legacy.digest(), id.firstAttemptNonce(), id.receiptNonce());
+            Digest legacyPayload = computePayload(operation, legacy.tableId());
+            if (hasEntry(leader, legacyId, legacyPayload)) {
+                id = legacyId;
+                payload = legacyPayload;
+            }
+        }
         Digest freeKey = null;
         if (id != null) {
             for (Digest key : id.listLedgerKeys(payload).reversed()) {
@@ -101,10 +109,7 @@ public final class PlainWriter {
                     return;
                 }
             }
-            if (write.isLookup()) {
-                leader.replyAfterConfirmation(caller, new Result.Absent());
-                return;
-            }
+
             if (freeKey == null) {
                 leader.replyAfterCommit(caller, new Result.Mismatch());
                 return;
@@ -295,12 +300,15 @@ public final class PlainWriter {
                 : new Result.Written(null, attributes, writeUnits);
     }
 
-    private Digest computePayload(Request.Write write) {
-        Operation operation = write.operation();
-        List<RestorePoint> restorePoints = write.resendContext().restorePoints();
-        byte[] key = restorePoints.isEmpty()
-                ? operation.key()
-                : restorePoints.getFirst().getOriginalKey(operation.key());
+    private boolean hasEntry(ShardLeader leader, WriteId id, Digest payload) {
+        return id.listLedgerKeys(payload).stream()
+                .map(key -> tokens.findEntry(leader, key))
+                .anyMatch(entry -> entry != null && id.matchesEntry(payload, entry.payload()));
+    }
+
+    /** {@code tableId} replaces that of the key, which differs between the tables of one name. */
+    private Digest computePayload(Operation operation, int tableId) {
+        byte[] key = ByteBuffer.wrap(operation.key().clone()).putInt(tableId).array();
         var digested = new Operation(key, operation.program());
         return Operation.computeDigest(List.of(digested), services.scratch);
     }

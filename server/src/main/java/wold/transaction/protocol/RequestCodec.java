@@ -53,12 +53,10 @@ final class RequestCodec {
             case Request.Write write -> {
                 writeType(writer, Type.WRITE).writeBoolean(write.requestId() != null);
                 if (write.requestId() != null) {
-                    writeDigest(writer, write.requestId().digest());
-                    writer.writeInt(write.requestId().firstAttemptNonce())
-                            .writeInt(write.requestId().receiptNonce());
+                    write.requestId().writeTo(writer);
                 }
                 FieldCodec.writeOperation(writer, write.operation());
-                writer.writeVarint(write.roundTripMillis()).writeBoolean(write.isLookup());
+                writer.writeVarint(write.roundTripMillis());
                 write.resendContext().writeTo(writer);
             }
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
@@ -105,12 +103,9 @@ final class RequestCodec {
             case REVOKE -> new Request.Revoke(readDigest(reader), ResendContext.readFrom(reader));
             case WRITE ->
                 new Request.Write(
-                        reader.readBoolean()
-                                ? new WriteId(readDigest(reader), reader.readInt(), reader.readInt())
-                                : null,
+                        reader.readBoolean() ? WriteId.readFrom(reader) : null,
                         FieldCodec.readOperation(reader),
                         reader.readVarint(),
-                        reader.readBoolean(),
                         ResendContext.readFrom(reader));
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case ESTIMATE_SIZE -> new Request.EstimateSize(reader.readVarint(), reader.readVarint());

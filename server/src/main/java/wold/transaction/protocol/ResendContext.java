@@ -11,7 +11,7 @@ import wold.ledger.RecordOrigin;
  *
  * @param signedSeconds the date of the signature, by the client's clock
  * @param deletionCount the table deletions of the catalog that resolved the request's tables, or of a later one
- * @param restorePoints those that are present among the tables that the request may have written
+ * @param restorePoints those of the restored tables that the request may have written
  */
 public record ResendContext(long signedSeconds, int deletionCount, List<RestorePoint> restorePoints) {
     public static final ResendContext UNSIGNED = new ResendContext(RecordOrigin.UNSIGNED);
@@ -23,9 +23,9 @@ public record ResendContext(long signedSeconds, int deletionCount, List<RestoreP
     public ResendContext withRestorePoints(int newDeletionCount, List<RestorePoint> newRestorePoints) {
         List<RestorePoint> presentPoints = List.of();
         for (RestorePoint restorePoint : newRestorePoints) {
-            if (restorePoint.isPresent()) {
+            if (restorePoint.mayRevertWrites()) {
                 presentPoints = newRestorePoints.stream()
-                        .filter(RestorePoint::isPresent)
+                        .filter(RestorePoint::mayRevertWrites)
                         .distinct()
                         .toList();
                 break;

@@ -1,6 +1,9 @@
 package wold.transaction.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.item.Digest;
 
 /**
@@ -10,8 +13,20 @@ import wold.item.Digest;
  * @param digest differs between the items of one call, and from every token
  * @param firstAttemptNonce nonzero if the client declares a first attempt, otherwise 0. Every copy of that attempt has the same one.
  * @param receiptNonce drawn by the gateway for each first attempt that it receives, otherwise 0. Only its own retransmissions repeat it.
+ * @param legacy null unless a release before 0.4.0 may have recorded the write
  */
-public record WriteId(Digest digest, int firstAttemptNonce, int receiptNonce) {
+public record WriteId(
+        Digest digest,
+        int firstAttemptNonce,
+        int receiptNonce,
+        @Nullable Legacy legacy) {
+    /** Those releases digested the item's key with {@code tableId}, in the id and in the payload, instead of the table's name. */
+    public record Legacy(Digest digest, int tableId) {}
+
+    public WriteId(Digest digest, int firstAttemptNonce, int receiptNonce) {
+        this(digest, firstAttemptNonce, receiptNonce, null);
+    }
+
     public WriteId(Digest digest, int firstAttemptNonce) {
         this(digest, firstAttemptNonce, 0);
     }
@@ -52,5 +67,22 @@ public record WriteId(Digest digest, int firstAttemptNonce, int receiptNonce) {
     /** Returns whether this is a first attempt, and a retry recorded the matching entry. */
     public boolean isOvertakenBy(Digest payload, Digest storedPayload) {
         return firstAttemptNonce != 0 && storedPayload.equals(payload);
+    }
+
+    void writeTo(ByteWriter writer) {
+        FieldCodec.writeDigest(writer, digest);
+        writer.writeInt(firstAttemptNonce).writeInt(receiptNonce).writeBoolean(legacy != null);
+        if (legacy != null) {
+            FieldCodec.writeDigest(writer, legacy.digest());
+            writer.writeVarint(legacy.tableId());
+        }
+    }
+
+    static WriteId readFrom(ByteReader reader) {
+        return new WriteId(
+                FieldCodec.readDigest(reader),
+                reader.readInt(),
+                reader.readInt(),
+                reader.readBoolean() ? new Legacy(FieldCodec.readDigest(reader), reader.readVarint()) : null);
     }
 }

@@ -31,7 +31,7 @@ class CodecTest {
     private static final Request.Range RANGE = new Request.Range(new KeyRange(KEY, VALUE), true, 5, 6, false);
 
     private static final ResendContext CONTEXT =
-            new ResendContext(1L << 31, 11, List.of(RestorePoint.NONE, new RestorePoint(2, 7, 3, 9)));
+            new ResendContext(1L << 31, 11, List.of(RestorePoint.NONE, new RestorePoint(7, 3, 9)));
 
     private static final List<Message> MESSAGES = List.of(
             createCall(new Request.Submit(
@@ -46,10 +46,10 @@ class CodecTest {
                     ResendContext.UNSIGNED)),
             createCall(new Request.Describe(TOKEN, CONTEXT)),
             createCall(new Request.Revoke(TOKEN, CONTEXT)),
-            createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, true, CONTEXT)),
-            createCall(new Request.Write(null, OPERATION, 0, true, CONTEXT)),
-            createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, false, CONTEXT)),
-            createCall(new Request.Write(null, OPERATION, 0, false, CONTEXT)),
+            createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, CONTEXT)),
+            createCall(new Request.Write(null, OPERATION, 0, CONTEXT)),
+            createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, CONTEXT)),
+            createCall(new Request.Write(null, OPERATION, 0, CONTEXT)),
             createCall(new Request.DropTable(4)),
             createCall(new Request.FenceMap(1L << 40)),
             createCall(new Request.Read(KEYS)),

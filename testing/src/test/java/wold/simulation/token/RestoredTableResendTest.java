@@ -85,34 +85,40 @@ class RestoredTableResendTest {
     }
 
     @Test
-    void publishesNoTableWhoseRecentTombstoneWasEvicted() {
-        // A deletion time of 0 would already be too old.
-        scenario.scheduler.runFor(1_320 * Scheduler.SECOND);
+    void appliesNoRetryToATableThatIsRestoredAfterItsTombstoneWasEvicted() {
         sendWrite("UpdateItem", "call");
         Backup backup = createBackup();
-        deleteTableAndEvictTombstone();
-        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(STAGING_NAME));
-        String publication =
-                "{'Tables':[{'TableName':'accounts','StagingTableName':'%s','SourceTableId':'%s','Epoch':%d,'SkipResendCheck':%b}]}";
-        JsonNode refusal = api.sendRequest(
-                "PublishTables", publication.formatted(STAGING_NAME, backup.tableId(), backup.epoch(), false));
-        assertThat(SimulatedApi.getErrorType(refusal)).isEqualTo("TableInUseException");
-        assertThat(sendWrite("UpdateItem", "call")).isEqualTo("ResourceNotFoundException");
-        api.sendSuccessfulRequest(
-                "PublishTables", publication.formatted(STAGING_NAME, backup.tableId(), backup.epoch(), true));
+        deleteTableAndEvictTombstone("accounts");
+        publishBackup(backup, "accounts");
+
+        assertThat(sendWrite("UpdateItem", "call")).isEqualTo(UNKNOWN);
+        assertThat(readWriteCount("accounts")).isOne();
     }
 
+    /** The hashes of the two names have equal low 30 bits. */
     @Test
     void appliesNoRetryToATableThatIsRecreatedAfterItsTombstoneWasEvicted() {
-        sendWrite("UpdateItem", "call");
-        deleteTableAndEvictTombstone();
-        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
-        sendWrite("UpdateItem", "call");
-        assertThat(readWriteCount("accounts")).isZero();
+        List<String> names = List.of("table11218", "table55413");
+        for (String name : names) {
+            api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(name));
+            sendUpdate(name);
+            assertThat(readWriteCount(name)).isOne();
+        }
+        deleteTableAndEvictTombstone(names.getLast());
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(names.getLast()));
+
+        sendUpdate(names.getLast());
+        assertThat(readWriteCount(names.getLast())).isZero();
     }
 
-    private void deleteTableAndEvictTombstone() {
-        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'accounts'}");
+    private void sendUpdate(String tableName) {
+        api.invocationId = "call";
+        api.sendSuccessfulRequest("UpdateItem", UPDATE.formatted(tableName));
+        api.invocationId = null;
+    }
+
+    private void deleteTableAndEvictTombstone(String tableName) {
+        api.sendSuccessfulRequest("DeleteTable", "{'TableName':'" + tableName + "'}");
         for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
             List<String> names = IntStream.range(128 * batchIndex, 128 * (batchIndex + 1))
                     .mapToObj(index -> "other" + index)
@@ -385,6 +391,10 @@ class RestoredTableResendTest {
 
     private void restoreBackup(Backup backup, String tableName) {
         api.sendSuccessfulRequest("DeleteTable", "{'TableName':'" + tableName + "'}");
+        publishBackup(backup, tableName);
+    }
+
+    private void publishBackup(Backup backup, String tableName) {
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(STAGING_NAME));
         api.sendSuccessfulRequest(
                 "PutItem",

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.codec.ByteWriter;
-import wold.expression.Dialect;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
 import wold.gateway.api.RequestDigests;
@@ -32,7 +31,6 @@ import wold.simulation.SimulatedNetwork;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
-import wold.transaction.protocol.WriteId;
 
 /** A token's answers through the API while its table is deleted, created again, or outdated at the gateway. */
 class TokenSchemaTest {
@@ -167,23 +165,13 @@ class TokenSchemaTest {
                 .hasToString("{\"n\":{\"N\":\"30\"}}");
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            SET l = list_append(list_append(l, l), l) | attribute_exists(k)
-            REMOVE l | NOT attribute_type(k, l)
-            REMOVE void | attribute_exists(k)
-            """)
-    void replaysCommitThatOnlyAnEarlierReleaseAccepts(String update, String condition) {
+    @Test
+    void replaysCommitOfTheFirstRelease() {
         createTable("k", "N", null);
-        api.sendRequest("PutItem", "{'TableName':'orders','Item':{'k':{'N':'1'},'l':{'L':[]}}}");
-        String action =
-                "{'Update':{'TableName':'orders','Key':{'k':{'N':'1'}},'UpdateExpression':'%s','ConditionExpression':'%s'}}"
-                        .formatted(update, condition);
-        assertThat(getErrorType(sendTransaction(action))).isEqualTo("ValidationException");
-        assertThat(getStatus()).isEqualTo("NOT_FOUND");
+        String action = "{'Update':{'TableName':'orders','Key':{'k':{'N':'1'}},'UpdateExpression':'REMOVE a'}}";
 
         // The entry that release 0.1.0 records.
-        List<Operation> operations = List.of(compileLeniently(update, condition));
+        List<Operation> operations = List.of(compileUpdate("REMOVE a"));
         Digest payload = Operation.computeDigest(operations, new ByteWriter(0));
         assertThat(callDatabase((database, answer) -> database.writeTransaction(
                         new RequestDigests().digestToken("order-1"), payload, operations, answer)))
@@ -199,7 +187,7 @@ class TokenSchemaTest {
             withExceptions = AssertionError.class)
     void replaysCommitOfTheFirstReleaseWhoseTableLeftNoDefinition() {
         createTable("k", "N", null);
-        List<Operation> operations = List.of(compileLeniently("REMOVE a", null));
+        List<Operation> operations = List.of(compileUpdate("REMOVE a"));
         Digest payload = Operation.computeDigest(operations, new ByteWriter(0));
         callDatabase((database, answer) ->
                 database.writeTransaction(new RequestDigests().digestToken("order-1"), payload, operations, answer));
@@ -208,21 +196,6 @@ class TokenSchemaTest {
         deleteTable();
 
         assertThat(sendTransaction(action)).hasToString("{}");
-    }
-
-    @Test
-    void looksUpPlainWriteWithoutApplyingIt() {
-        createTable("k", "N", null);
-        var id = new WriteId(new Digest(1, 2), 0);
-        Operation update = compileLeniently("SET copied = k", null);
-
-        assertThat(callDatabase((database, answer) -> database.lookUpWrite(id, update, answer)))
-                .isInstanceOf(Result.Absent.class);
-        api.sendRequest("PutItem", "{" + ITEM + "}");
-        assertThat(callDatabase((database, answer) -> database.writeItem(id, update, answer)))
-                .isInstanceOf(Result.Written.class);
-        assertThat(callDatabase((database, answer) -> database.lookUpWrite(id, update, answer)))
-                .isInstanceOf(Result.Written.class);
     }
 
     @Test
@@ -277,11 +250,9 @@ class TokenSchemaTest {
                         .formatted(schema, definitions));
     }
 
-    private Operation compileLeniently(String update, String condition) {
-        WriteAction action = WriteAction.createUpdate(Items.encode(Map.of("k", 1)))
-                .setUpdate(update)
-                .setCondition(condition)
-                .setDialect(Dialect.LENIENT);
+    private Operation compileUpdate(String update) {
+        WriteAction action =
+                WriteAction.createUpdate(Items.encode(Map.of("k", 1))).setUpdate(update);
         var schema = new KeySchema(getTable());
         return new Operation(action.encodeKey(schema), new ExpressionCompiler().compileWrite(schema, action));
     }

@@ -196,6 +196,7 @@ class ReplayClusterTest {
         createTable("orders", "id");
         assertThat(sendTransaction("dropped", actions)).isEqualTo("{}");
         for (String keyName : List.of("other_id", "id")) {
+            signingMillis += 1_000;
             sendRequest("DeleteTable", "{'TableName':'orders'}");
             assertThat(sendTransaction("dropped", actions)).isEqualTo("{}");
             assertThat(sendTransaction("dropped", actions.replace("'2'", "'3'")))
@@ -249,13 +250,10 @@ class ReplayClusterTest {
     }
 
     @Test
-    @SuppressWarnings("deprecation")
     void revokesUnrecordedIdWithoutClaimingThatItNeverApplied() {
         assertThat(cancelTransaction("unrecorded")).isEqualTo("UNKNOWN");
-        for (String token : List.of("unrecorded", WoldClient.deriveToken("payments", "unrecorded", 0))) {
-            assertThat(sendTransaction(token, "{'Put':{'TableName':'counters','Item':{'id':{'S':'late'}}}}"))
-                    .contains("TransactionCanceledException");
-        }
+        assertThat(sendTransaction("unrecorded", "{'Put':{'TableName':'counters','Item':{'id':{'S':'late'}}}}"))
+                .contains("TransactionCanceledException");
     }
 
     @Test

@@ -75,13 +75,7 @@ final class Restore {
             waitForTokenExpiry(startNanos);
         }
         long generation = verifyItemCounts(targets, throttle);
-        if (!tryPublishTables(targets, needsWait)) {
-            log.println(
-                    "--skip-token-wait has no effect: after a recent upgrade or many table deletions, the cluster cannot identify all resends.");
-            waitForTokenExpiry(startNanos);
-            generation = verifyItemCounts(targets, throttle);
-            var _ = tryPublishTables(targets, /* hasWaited= */ true);
-        }
+        publishTables(targets);
         String summary = "Loaded " + rate + ". " + finishRestore(targets);
         if (cluster.fetchHighestGeneration() > generation) {
             throw new CommandException(
@@ -112,8 +106,7 @@ final class Restore {
         return token != null && SnapshotLease.isReleased(cluster, token) ? export.epoch() : 0;
     }
 
-    /** Returns false, unless {@code hasWaited}, if the cluster refuses because a resend could apply twice. */
-    private boolean tryPublishTables(List<Target> targets, boolean hasWaited) {
+    private void publishTables(List<Target> targets) {
         String publicationId = computePublicationId(
                 targets, target -> target.state().getStagingTable().creationTime());
         targets.forEach(target -> target.state().recordPublication(publicationId));
@@ -123,13 +116,11 @@ final class Restore {
         var publications = targets.stream()
                 .map(target -> target.export()
                         .schema()
-                        .createPublication(target.state().getStagingTable(), target.name(), epoch, hasWaited))
+                        .createPublication(target.state().getStagingTable(), target.name(), epoch))
                 .toList();
         AdminClient.Response response =
                 cluster.sendRequest("PublishTables", Map.of("Tables", publications), cluster.getNodes());
-        if (!hasWaited && response.getErrorType().equals("TableInUseException")) {
-            return false;
-        }
+
         // An earlier copy of the request, or a concurrent run, may have published them.
         if (!response.isSuccess() && !fetchPublicationId(targets).equals(publicationId)) {
             for (Target target : targets) {
@@ -142,7 +133,6 @@ final class Restore {
             }
             throw new CommandException("cannot publish " + formatNames(targets) + ": " + response.describeError());
         }
-        return true;
     }
 
     /** Returns whether an earlier run published all targets, and was interrupted before it had deleted their states. */

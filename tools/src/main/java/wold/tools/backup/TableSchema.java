@@ -21,7 +21,7 @@ import wold.item.TableDefinition.KeyAttribute;
  * @param keys the partition key, and the sort key if there is one
  * @param creationTime distinguishes the table from others that had its name
  * @param tableId identifies the table, also after its publication; absent in a backup of release 0.2.0
- * @param restored whether a restore published the table; null if unknown. One by release 0.2.0 counts only while its writes can be resent
+ * @param restored whether a restore published the table; null if unknown
  * @param settingsVersion the number of changes of the settings; absent in a backup of release 0.2.0
  */
 record TableSchema(
@@ -70,7 +70,7 @@ record TableSchema(
                                         .stringValue(null),
                                 table.path("DeletionProtectionEnabled").asBoolean(),
                                 table.path("TableId").stringValue(null),
-                                table.has("MayBeRestored") ? null : table.has("RestoreSummary"),
+                                table.has("RestoreSummary"),
                                 table.path("SettingsVersion").asInt(0))));
     }
 
@@ -109,8 +109,8 @@ record TableSchema(
                 "ResourceInUseException");
     }
 
-    /** Returns the element of a PublishTables request that gives a staging table these settings. {@code epoch} is that of the backup, and {@code hasWaited} whether its writes are too old to be resent. */
-    Map<String, Object> createPublication(TableSchema staging, String targetName, int epoch, boolean hasWaited) {
+    /** Returns the element of a PublishTables request that gives a staging table these settings. {@code epoch} is that of the backup. */
+    Map<String, Object> createPublication(TableSchema staging, String targetName, int epoch) {
         Map<String, Object> publication = new HashMap<>(Map.of(
                 "StagingTableName",
                 staging.name(),
@@ -119,9 +119,7 @@ record TableSchema(
                 "TableName",
                 targetName,
                 "DeletionProtectionEnabled",
-                deletionProtected,
-                "SkipResendCheck",
-                hasWaited || !mayHaveHadName(targetName)));
+                deletionProtected));
         if (conflictMode != null) {
             publication.put("ConflictMode", conflictMode);
         }

@@ -118,11 +118,7 @@ final class TransactionResolver {
         for (int attemptCount = 1; cancels && item.isMissingNode(); attemptCount++) {
             item = insertCancellation(table, attemptCount);
         }
-        ObjectNode status = describeItem(table, item).put("IdempotencyTable", table);
-        if (cancels && isRevoked(status)) {
-            revokeDerivedTokens(table);
-        }
-        return status;
+        return describeItem(table, item).put("IdempotencyTable", table);
     }
 
     /** Returns the key's item, whoever wrote it, or a missing node if the insertion must be repeated. */
@@ -177,15 +173,6 @@ final class TransactionResolver {
         return status;
     }
 
-    /** A client up to 0.2.0 reports a revoked token as Declined, but the item of a cancellation as KeyReused. */
-    @SuppressWarnings("deprecation")
-    private void revokeDerivedTokens(String table) {
-        int tokenIndex = 0;
-        while (hasConflict(callWithToken("CancelTransaction", WoldClient.deriveToken(table, id, tokenIndex)))) {
-            tokenIndex++;
-        }
-    }
-
     private ObjectNode callWithToken(String operation, String token) {
         return (ObjectNode) api.apply(operation, Map.of("ClientRequestToken", token));
     }
@@ -232,12 +219,6 @@ final class TransactionResolver {
 
     private static boolean isRevoked(JsonNode status) {
         return status.has("Revoked");
-    }
-
-    private static boolean hasConflict(JsonNode status) {
-        return status.path("CancellationReasons")
-                .valueStream()
-                .anyMatch(reason -> reason.path("Code").asString().matches("TransactionConflict|ThrottlingError"));
     }
 
     private static ObjectNode createStatus(String status) {

@@ -125,7 +125,7 @@ public final class BatchWriteRequest implements Runnable {
             if (capacityDetail.isRequested()) {
                 WritePrograms.requireOldItemSize(operation.program());
             }
-            sendWrite(entry, call.createRequestId(entry.getRestorePoint().getOriginalKey(operation.key())));
+            sendWrite(entry, call.createRequestId(entry.schema().getTable(), operation.key()));
         }
     }
 

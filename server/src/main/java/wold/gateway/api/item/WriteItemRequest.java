@@ -3,12 +3,9 @@ package wold.gateway.api.item;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wold.expression.Dialect;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WritePrograms;
 import wold.gateway.api.ApiContext;
-import wold.gateway.api.ApiError;
-import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameter;
@@ -17,24 +14,18 @@ import wold.gateway.http.Response;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.Items;
-import wold.item.RestorePoint;
 import wold.item.ScalarList;
-import wold.item.ValidationException;
+import wold.item.TableDefinition;
 import wold.item.Value;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
-import wold.transaction.protocol.WriteId;
 
 /** PutItem, UpdateItem and DeleteItem. */
 public final class WriteItemRequest implements Runnable {
     private final Call call;
     private final Body body;
 
-    /** With a {@code rejection}, only an earlier release accepts the write, and it can only be replayed. */
-    record Body(
-            ItemWrite write,
-            ConsumedCapacity.Detail capacityDetail,
-            @Nullable Response rejection) {}
+    record Body(ItemWrite write, ConsumedCapacity.Detail capacityDetail) {}
 
     /** After a match, the write's action has markers for values. Only its expressions and options are used. */
     record Syntax(WriteKind kind, Set<Parameter> allowed) implements RequestPatterns.Syntax<Body> {
@@ -47,32 +38,18 @@ public final class WriteItemRequest implements Runnable {
         public RequestPatterns.@Nullable Statement<Body> compileStatement(
                 ApiContext context, JsonReader json, ScalarList markers) {
             Body body = readBody(context, json);
-            if (body.rejection() != null) {
-                return null;
-            }
+
             ItemWrite write = body.write();
             return write.createStatement(
                     context,
                     markers,
-                    operation -> new Body(
-                            new ItemWrite(write.schema(), write.action(), operation), body.capacityDetail(), null));
+                    operation ->
+                            new Body(new ItemWrite(write.schema(), write.action(), operation), body.capacityDetail()));
         }
 
         private Body readBody(ApiContext context, JsonReader json) {
             Parameters parameters = Parameters.readObject(json, allowed);
-            try {
-                return new Body(ItemWrite.compile(context, kind, parameters, 1), parameters.capacityDetail, null);
-            } catch (ValidationException invalid) {
-                parameters.dialect = Dialect.LENIENT;
-                try {
-                    return new Body(
-                            ItemWrite.compile(context, kind, parameters, 1),
-                            parameters.capacityDetail,
-                            ApiError.VALIDATION.toResponse(invalid.getMessage()));
-                } catch (ApiException | ValidationException _) {
-                    throw invalid;
-                }
-            }
+            return new Body(ItemWrite.compile(context, kind, parameters, 1), parameters.capacityDetail);
         }
     }
 
@@ -87,22 +64,15 @@ public final class WriteItemRequest implements Runnable {
         if (body.capacityDetail().isRequested()) {
             WritePrograms.requireOldItemSize(operation.program());
         }
-        RestorePoint restorePoint = body.write().schema().getTable().history().restorePoint();
-        WriteId requestId = call.createRequestId(restorePoint.getOriginalKey(operation.key()));
-        if (body.rejection() == null) {
-            call.getDatabase(List.of(restorePoint)).writeItem(requestId, operation, this::handleResult);
-        } else if (requestId == null) {
-            call.sendResponse(body.rejection());
-        } else {
-            call.getDatabase(List.of(restorePoint)).lookUpWrite(requestId, operation, this::handleResult);
-        }
+        TableDefinition table = body.write().schema().getTable();
+        call.getDatabase(List.of(table.history().restorePoint()))
+                .writeItem(call.createRequestId(table, operation.key()), operation, this::handleResult);
     }
 
     private void handleResult(Result result) {
         if (result instanceof Result.Written written) {
             respondWithAttributes(written);
-        } else if (result instanceof Result.Absent && body.rejection() != null) {
-            call.sendResponse(body.rejection());
+
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
             call.sendResponse(Cancellations.describeWrite(cancelled));
         } else {

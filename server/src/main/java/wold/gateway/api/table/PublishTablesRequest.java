@@ -56,7 +56,7 @@ public final class PublishTablesRequest implements Runnable {
         UUID stagingTableId = null;
         UUID sourceTableId = null;
         Integer epoch = null;
-        boolean skipsResendCheck = false;
+
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "StagingTableName" -> stagingName = json.readString();
@@ -66,7 +66,7 @@ public final class PublishTablesRequest implements Runnable {
                 case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
                 case "StagingTableId" -> stagingTableId = TableTarget.parseTableId(name, json.readString());
                 case "SourceTableId" -> sourceTableId = TableTarget.parseTableId(name, json.readString());
-                case "SkipResendCheck" -> skipsResendCheck = json.readBoolean();
+                case "SkipResendCheck" -> json.readBoolean();
                 case "Epoch" -> epoch = json.readInt(0, Integer.MAX_VALUE);
                 default -> throw json.createUnsupportedError();
             }
@@ -87,8 +87,7 @@ public final class PublishTablesRequest implements Runnable {
                 timeToLiveAttribute,
                 conflictMode,
                 sourceTableId,
-                sourceTableId == null ? 0 : Parameters.require(epoch, "Epoch"),
-                skipsResendCheck);
+                sourceTableId == null ? 0 : Parameters.require(epoch, "Epoch"));
     }
 
     @Override

@@ -234,9 +234,7 @@ public final class TableRequests {
                         .writeBooleanProperty("RestoreInProgress", false)
                         .writeEndObject();
             }
-            if (call.getContext().catalog().mayHaveUnrecordedRestore(table)) {
-                json.writeBooleanProperty("MayBeRestored", true);
-            }
+
             writeBilling(json, creationSeconds);
             json.writeEndObject();
         });
