@@ -2,11 +2,13 @@ package wold.catalog;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
+import wold.metadata.DeletedTables;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 
@@ -33,9 +35,7 @@ public interface Catalog {
     @Nullable
     TableDefinition getTable(String name);
 
-    /** Returns the table that release 0.1.0 created under {@code name}, if it was deleted after the upgrade. */
-    @Nullable
-    TableDefinition findDeletedInheritedTable(String name);
+    DeletedTables getDeletedTables();
 
     /** Returns the tables in name order. */
     Collection<TableDefinition> getTables();
@@ -62,8 +62,14 @@ public interface Catalog {
     /** Replaces the table's definition with the result of {@code change}, which may run several times. */
     void updateTable(TableDefinition table, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback);
 
-    /** Deletes the table, and no other of its name. Its name stays taken, with {@code deleting} set, until every shard rejects its id. */
+    /** Deletes the table, and no other of its name. Its name stays taken until every shard rejects its id. Only a staging table loses its rows at once. */
     void deleteTable(TableDefinition table, Consumer<MapStatus> callback);
+
+    /** Makes a deleted table active again, with a new {@link TableDefinition#computeUuid}. Repeating it succeeds. */
+    void undeleteTable(String name, UUID tableId, Consumer<MapStatus> callback);
+
+    /** Discards the rows of a deleted table. */
+    void purgeTable(String name, UUID tableId, Consumer<MapStatus> callback);
 
     /** Renames all staging tables in one atomic step. Changes nothing if one is missing or a new name is taken. */
     void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback);

@@ -147,7 +147,7 @@ public final class ItemExpiry {
         TableDefinition table = context.getMap().tables().get(scan.table().name());
         return table != null
                 && table.id() == scan.table().id()
-                && !table.deleting()
+                && table.isActive()
                 && scan.attribute().equals(table.timeToLiveAttribute());
     }
 

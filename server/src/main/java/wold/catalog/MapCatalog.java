@@ -4,16 +4,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
+import wold.item.TableDefinition.State;
 import wold.item.TableHistory;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.CoalescingQueue;
 import wold.metadata.ControlContext;
+import wold.metadata.DeletedTables;
 import wold.metadata.MapCache;
 import wold.metadata.MapChange;
 import wold.metadata.MapChange.Outcome;
@@ -32,7 +35,7 @@ public final class MapCatalog implements Catalog {
 
     private final MapCache cache;
     private final MetadataClient metadata;
-    private final TableDropper dropper;
+    private final TableTransitions transitions;
     private final SiteClocks siteClocks;
     private final ControlContext context;
     private final Database database;
@@ -43,17 +46,17 @@ public final class MapCatalog implements Catalog {
             ControlContext context,
             Database database,
             MetadataClient metadata,
-            TableDropper dropper,
+            TableTransitions transitions,
             SiteClocks siteClocks,
             @Nullable Requester requester) {
-        this(context, database, metadata, dropper, siteClocks, createFenceQueue(context, database), requester);
+        this(context, database, metadata, transitions, siteClocks, createFenceQueue(context, database), requester);
     }
 
     private MapCatalog(
             ControlContext context,
             Database database,
             MetadataClient metadata,
-            TableDropper dropper,
+            TableTransitions transitions,
             SiteClocks siteClocks,
             CoalescingQueue fenceQueue,
             @Nullable Requester requester) {
@@ -61,7 +64,7 @@ public final class MapCatalog implements Catalog {
         this.context = context;
         this.database = database;
         this.metadata = metadata;
-        this.dropper = dropper;
+        this.transitions = transitions;
         this.siteClocks = siteClocks;
         this.requester = requester;
         cache = context.cache();
@@ -69,7 +72,7 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public Catalog bindRequester(Requester boundRequester) {
-        return new MapCatalog(context, database, metadata, dropper, siteClocks, fenceQueue, boundRequester);
+        return new MapCatalog(context, database, metadata, transitions, siteClocks, fenceQueue, boundRequester);
     }
 
     @Override
@@ -111,8 +114,8 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public @Nullable TableDefinition findDeletedInheritedTable(String name) {
-        return cache.getMap().inheritedTables().findDeleted(name);
+    public DeletedTables getDeletedTables() {
+        return cache.getMap().deletedTables();
     }
 
     @Override
@@ -149,8 +152,8 @@ public final class MapCatalog implements Catalog {
                         // Many clients create their tables at each start, and a delayed creation destroys nothing.
                         return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
                     }
-                    TableDefinition table =
-                            stampActivation(map, definition.withState(map.nextTableId(), false), RestorePoint.NONE);
+                    TableDefinition table = stampActivation(
+                            map, definition.withState(map.nextTableId(), State.ACTIVE), RestorePoint.NONE);
                     onEvaluated.accept(table);
                     return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(table));
                 },
@@ -164,7 +167,7 @@ public final class MapCatalog implements Catalog {
                 requester,
                 map -> {
                     TableDefinition table = map.tables().get(target.name());
-                    if (table == null || table.id() != target.id() || table.deleting()) {
+                    if (table == null || table.id() != target.id() || !table.isActive()) {
                         return new Outcome(map, MapStatus.NOT_FOUND);
                     }
                     TableDefinition changed = change.apply(table);
@@ -179,15 +182,66 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public void deleteTable(TableDefinition target, Consumer<MapStatus> callback) {
-        metadata.updateMap(requester, map -> markDeleting(map, target), status -> {
-            TableDefinition table = getTable(target.name());
-            // Another node may have finished the deletion, and even created a new table of that name.
-            if (status == MapStatus.OK && table != null && table.deleting()) {
-                dropper.dropTable(table, callback);
-            } else {
-                callback.accept(status);
-            }
-        });
+        metadata.updateMap(
+                requester, map -> markDeleting(map, target), status -> finishTransition(status, target, callback));
+    }
+
+    @Override
+    public void undeleteTable(String name, UUID tableId, Consumer<MapStatus> callback) {
+        activateTables(
+                map -> markUndeleting(map, name, tableId),
+                status -> finishTransition(status, getTable(name), callback));
+    }
+
+    @Override
+    public void purgeTable(String name, UUID tableId, Consumer<MapStatus> callback) {
+        metadata.updateMap(
+                requester,
+                map -> map.deletedTables()
+                        .findEntry(name, tableId)
+                        .map(entry -> Outcome.accept(
+                                map.withDeletedTables(map.deletedTables().withoutRetention(entry::equals))))
+                        .orElse(new Outcome(map, MapStatus.NOT_FOUND)),
+                status -> finishTransition(
+                        status,
+                        getDeletedTables()
+                                .findEntry(name, tableId)
+                                .map(DeletedTables.Entry::table)
+                                .orElse(null),
+                        callback));
+    }
+
+    /** {@code table} is null if another node has finished the transition. */
+    private void finishTransition(MapStatus status, @Nullable TableDefinition table, Consumer<MapStatus> callback) {
+        if (status == MapStatus.OK && table != null) {
+            transitions.finishTransition(table.id(), callback);
+        } else {
+            callback.accept(status);
+        }
+    }
+
+    private Outcome markUndeleting(ClusterMap map, String name, UUID tableId) {
+        TableDefinition current = map.tables().get(name);
+        if (current != null && current.state() != State.DELETING && current.isUndeletionOf(tableId)) {
+            return Outcome.accept(map);
+        }
+        TableDefinition table = map.deletedTables()
+                .findEntry(name, tableId)
+                .filter(DeletedTables.Entry::isRetained)
+                .map(DeletedTables.Entry::table)
+                .orElse(null);
+        if (table == null || current != null) {
+            return new Outcome(map, table == null ? MapStatus.NOT_FOUND : MapStatus.ALREADY_EXISTS);
+        }
+        TableDefinition undeleted = stampActivation(
+                map,
+                table.withState(table.id(), State.UNDELETING)
+                        .withHistory(table.history().withUndeletion()),
+                table.history().restorePoint());
+        return Outcome.acceptIfSmallerThan(
+                MAX_MAP_BYTES,
+                map,
+                map.withTable(undeleted).withDeletedTables(map.deletedTables().withoutTable(table.id())));
     }
 
     @Override
@@ -240,7 +294,7 @@ public final class MapCatalog implements Catalog {
         ClusterMap changed = map;
         for (TablePublication publication : publications) {
             TableDefinition table = map.tables().get(publication.stagingName());
-            if (table == null || table.deleting() || !publication.matchesTable(table)) {
+            if (table == null || !table.isActive() || !publication.matchesTable(table)) {
                 return new Outcome(map, MapStatus.NOT_FOUND);
             }
             if (changed.tables().containsKey(publication.name())) {
@@ -290,6 +344,10 @@ public final class MapCatalog implements Catalog {
         }
         return table.deletionProtected()
                 ? new Outcome(map, MapStatus.PROTECTED)
-                : Outcome.accept(map.withTable(table.withState(table.id(), true)));
+                : Outcome.accept(map.withTable(table.withState(
+                        table.id(),
+                        table.state() == State.PURGING || TableDefinition.isStagingName(table.name())
+                                ? State.PURGING
+                                : State.DELETING)));
     }
 }

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * A table as the metadata group stores it.
  *
  * @param id never reused, so a table created under an earlier table's name starts empty
- * @param deleting whether deletion has started; such a table accepts no request
  */
 public record TableDefinition(
         int id,
@@ -19,7 +18,7 @@ public record TableDefinition(
         long creationMillis,
         boolean deletionProtected,
         @Nullable String timeToLiveAttribute,
-        boolean deleting,
+        State state,
         ConflictMode conflictMode,
         TableHistory history) {
     private static final Pattern STAGING_NAME = Pattern.compile(".+\\.restoring-[0-9a-f]{16}");
@@ -42,7 +41,7 @@ public record TableDefinition(
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
-                deleting,
+                deleting ? State.DELETING : State.ACTIVE,
                 conflictMode,
                 TableHistory.EMPTY);
     }
@@ -61,9 +60,9 @@ public record TableDefinition(
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
-                deleting,
+                state,
                 conflictMode,
-                new TableHistory(0, 0, 0, true, RestorePoint.NONE, 0));
+                new TableHistory(0, 0, 0, true, RestorePoint.NONE, 0, 0));
     }
 
     public TableDefinition withHistory(TableHistory newHistory) {
@@ -75,17 +74,31 @@ public record TableDefinition(
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
-                deleting,
+                state,
                 conflictMode,
                 newHistory);
     }
 
-    /** Returns the TableId of the API, which also differs between the tables of two clusters. */
-    public UUID computeUuid() {
-        return UUID.nameUUIDFromBytes((id + "/" + creationMillis).getBytes(StandardCharsets.UTF_8));
+    public boolean isActive() {
+        return state == State.ACTIVE;
     }
 
-    public TableDefinition withState(int newId, boolean isDeleting) {
+    /** Returns the TableId of the API. It also differs between the tables of two clusters, and changes at an undeletion. */
+    public UUID computeUuid() {
+        return computeUuid(history.undeletionCount());
+    }
+
+    private UUID computeUuid(int undeletionCount) {
+        String text = id + "/" + creationMillis + (undeletionCount == 0 ? "" : "/" + undeletionCount);
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public boolean isUndeletionOf(UUID deletedTableId) {
+        return history.undeletionCount() > 0
+                && computeUuid(history.undeletionCount() - 1).equals(deletedTableId);
+    }
+
+    public TableDefinition withState(int newId, State newState) {
         return new TableDefinition(
                 newId,
                 name,
@@ -94,7 +107,7 @@ public record TableDefinition(
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
-                isDeleting,
+                newState,
                 conflictMode,
                 history);
     }
@@ -110,13 +123,24 @@ public record TableDefinition(
                 creationMillis,
                 isProtected,
                 newTimeToLiveAttribute,
-                deleting,
+                state,
                 mode,
                 history);
     }
 
     public TableDefinition withConflictMode(ConflictMode mode) {
         return withSettings(deletionProtected, timeToLiveAttribute, mode);
+    }
+
+    /** Only an active table accepts requests. Each other state lasts until every shard has confirmed it. */
+    public enum State {
+        ACTIVE,
+        /** The shards reject the table, and keep its rows. */
+        DELETING,
+        /** The shards reject the table, and discard its rows. */
+        PURGING,
+        /** The shards accept the table again. */
+        UNDELETING
     }
 
     /** The name and type of a key attribute. */

@@ -8,6 +8,7 @@ package wold.item;
  * @param settingsVersion the number of changes of its settings
  * @param restored whether it was a staging table, which a restore loaded and then published
  * @param legacyTableId the id by which releases before 0.4.0 identified plain writes to this name in the ledger, or 0
+ * @param undeletionCount how often its deletion was reversed
  */
 public record TableHistory(
         long activationMillis,
@@ -15,25 +16,44 @@ public record TableHistory(
         int settingsVersion,
         boolean restored,
         RestorePoint restorePoint,
-        int legacyTableId) {
-    public static final TableHistory EMPTY = new TableHistory(0, 0, 0, false, RestorePoint.NONE, 0);
+        int legacyTableId,
+        int undeletionCount) {
+    public static final TableHistory EMPTY = new TableHistory(0, 0, 0, false, RestorePoint.NONE, 0, 0);
 
     public static final int DATE_RESOLUTION_MILLIS = 1_000;
 
     public TableHistory withNextSettingsVersion() {
         return new TableHistory(
-                activationMillis, activationSignedSeconds, settingsVersion + 1, restored, restorePoint, legacyTableId);
+                activationMillis,
+                activationSignedSeconds,
+                settingsVersion + 1,
+                restored,
+                restorePoint,
+                legacyTableId,
+                undeletionCount);
     }
 
     public TableHistory withActivationMillis(long clusterMillis) {
         return new TableHistory(
-                clusterMillis, activationSignedSeconds, settingsVersion, restored, restorePoint, legacyTableId);
+                clusterMillis,
+                activationSignedSeconds,
+                settingsVersion,
+                restored,
+                restorePoint,
+                legacyTableId,
+                undeletionCount);
     }
 
     /** Records that the table gets its name at {@code clusterMillis}. */
     public TableHistory withActivation(long clusterMillis, long signedSeconds, RestorePoint newRestorePoint) {
         return new TableHistory(
-                clusterMillis, Math.max(0, signedSeconds), settingsVersion, restored, newRestorePoint, legacyTableId);
+                clusterMillis,
+                Math.max(0, signedSeconds),
+                settingsVersion,
+                restored,
+                newRestorePoint,
+                legacyTableId,
+                undeletionCount);
     }
 
     /** Returns the time from {@code clusterMillis} until the clock that dated the activation must show a later date. */
@@ -42,6 +62,24 @@ public record TableHistory(
     }
 
     public TableHistory withLegacyTableId(int id) {
-        return new TableHistory(activationMillis, activationSignedSeconds, settingsVersion, restored, restorePoint, id);
+        return new TableHistory(
+                activationMillis,
+                activationSignedSeconds,
+                settingsVersion,
+                restored,
+                restorePoint,
+                id,
+                undeletionCount);
+    }
+
+    public TableHistory withUndeletion() {
+        return new TableHistory(
+                activationMillis,
+                activationSignedSeconds,
+                settingsVersion,
+                restored,
+                restorePoint,
+                legacyTableId,
+                undeletionCount + 1);
     }
 }

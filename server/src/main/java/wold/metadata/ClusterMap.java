@@ -25,7 +25,7 @@ public record ClusterMap(
         int nextTableId,
         SortedMap<String, TableDefinition> tables,
         SortedMap<String, AccessKey> accessKeys,
-        InheritedTables inheritedTables,
+        DeletedTables deletedTables,
         ExecutedCalls executedCalls,
         TableDeletions tableDeletions) {
 
@@ -45,7 +45,7 @@ public record ClusterMap(
                         KeyLayout.FIRST_USER_TABLE_ID,
                         noTables,
                         Collections.emptySortedMap(),
-                        InheritedTables.NONE,
+                        DeletedTables.NONE,
                         ExecutedCalls.NONE,
                         TableDeletions.NONE)
                 .withAccessKey(initialKey);
@@ -59,7 +59,7 @@ public record ClusterMap(
                 nextTableId,
                 tables,
                 accessKeys,
-                inheritedTables,
+                deletedTables,
                 executedCalls,
                 tableDeletions);
     }
@@ -72,7 +72,7 @@ public record ClusterMap(
                 Math.max(nextTableId, minId),
                 tables,
                 accessKeys,
-                inheritedTables,
+                deletedTables,
                 executedCalls,
                 tableDeletions);
     }
@@ -85,7 +85,7 @@ public record ClusterMap(
                 nextTableId,
                 tables,
                 accessKeys,
-                inheritedTables,
+                deletedTables,
                 executedCalls,
                 tableDeletions);
     }
@@ -99,7 +99,7 @@ public record ClusterMap(
                 newNextTableId,
                 copyWith(tables, table.name(), table),
                 accessKeys,
-                inheritedTables,
+                deletedTables,
                 executedCalls,
                 tableDeletions);
     }
@@ -112,7 +112,7 @@ public record ClusterMap(
                 nextTableId,
                 copyWithout(tables, name),
                 accessKeys,
-                inheritedTables.withDeleted(tables.get(name)),
+                deletedTables,
                 executedCalls,
                 tableDeletions);
     }
@@ -125,7 +125,7 @@ public record ClusterMap(
                 nextTableId,
                 tables,
                 copyWith(accessKeys, key.id(), key),
-                inheritedTables,
+                deletedTables,
                 executedCalls,
                 tableDeletions);
     }
@@ -138,22 +138,14 @@ public record ClusterMap(
                 nextTableId,
                 tables,
                 copyWithout(accessKeys, id),
-                inheritedTables,
+                deletedTables,
                 executedCalls,
                 tableDeletions);
     }
 
     ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
         return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                inheritedTables,
-                newCalls,
-                tableDeletions);
+                clusterId, version, topology, nextTableId, tables, accessKeys, deletedTables, newCalls, tableDeletions);
     }
 
     public ClusterMap withTableDeletions(TableDeletions newDeletions) {
@@ -164,9 +156,22 @@ public record ClusterMap(
                 nextTableId,
                 tables,
                 accessKeys,
-                inheritedTables,
+                deletedTables,
                 executedCalls,
                 newDeletions);
+    }
+
+    public ClusterMap withDeletedTables(DeletedTables newTables) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                newTables,
+                executedCalls,
+                tableDeletions);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

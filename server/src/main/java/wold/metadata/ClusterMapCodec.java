@@ -29,16 +29,18 @@ import wold.routing.Topology;
 
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
-    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no {@link InheritedTables}, {@link ExecutedCalls} or {@link TableDeletions}. Format 3 ends with two varints, which are ignored. Format 4 adds the range table and the sites. */
+    /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no  {@link ExecutedCalls} or {@link TableDeletions}. Format 3 ends with two varints, which are ignored. Format 4 adds the range table and the sites. Format 3 has no {@link DeletedTables}. */
     private static final int FORMAT_VERSION = 4;
 
     private static final int REPLICAS_SECTION_INDEX = 3;
 
     // The flags of a table.
-    private static final int DELETING_FLAG = 1;
+    private static final int PURGING_FLAG = 1;
     private static final int PIPELINED_FLAG = 2;
     private static final int RESTORED_FLAG = 4;
     private static final int HISTORY_FLAG = 8;
+    private static final int DELETING_FLAG = 16;
+    private static final int UNDELETING_FLAG = 32;
 
     // The flags of an access key. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
     private static final int DATA_RIGHTS_FLAG = 1;
@@ -82,7 +84,9 @@ public final class ClusterMapCodec {
 
     /** Returns the encoded size of all sections but that of the replicas, and without the executed calls and table deletions. */
     static int measureWithoutReplicas(ClusterMap map) {
-        byte[] encoded = encode(map.withExecutedCalls(ExecutedCalls.NONE).withTableDeletions(TableDeletions.NONE));
+        byte[] encoded = encode(map.withExecutedCalls(ExecutedCalls.NONE)
+                .withTableDeletions(TableDeletions.NONE)
+                .withDeletedTables(DeletedTables.NONE));
         return encoded.length - MapSections.splitMap(encoded).sections().get(REPLICAS_SECTION_INDEX).length;
     }
 
@@ -114,13 +118,7 @@ public final class ClusterMapCodec {
                 nextTableId,
                 indexBy(readList(reader, source -> readTable(source, formatVersion)), TableDefinition::name),
                 indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id),
-                switch (formatVersion) {
-                    case 1 -> new InheritedTables(nextTableId, List.of());
-                    case 2 -> InheritedTables.NONE;
-                    default ->
-                        new InheritedTables(
-                                reader.readVarint(), readList(reader, source -> readTable(source, formatVersion)));
-                },
+                readDeletedTables(reader, formatVersion),
                 formatVersion < 3
                         ? ExecutedCalls.NONE
                         : new ExecutedCalls(readList(
@@ -130,12 +128,28 @@ public final class ClusterMapCodec {
                 formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader, formatVersion));
     }
 
+    private static DeletedTables readDeletedTables(ByteReader reader, int formatVersion) {
+        if (formatVersion == 3) {
+            // An id limit, and the definitions of tables of release 0.1.0 whose rows are discarded.
+            reader.readVarint();
+            readList(reader, source -> readTable(source, formatVersion));
+        }
+        return formatVersion < 4
+                ? DeletedTables.NONE
+                : new DeletedTables(readList(
+                        reader,
+                        source -> new DeletedTables.Entry(
+                                readTable(source, formatVersion), source.readVarlong(), source.readVarint())));
+    }
+
     private static ByteWriter encodeCatalog(ClusterMap map) {
         ByteWriter writer = new ByteWriter(0).writeVarint(map.nextTableId());
         writeList(writer, map.tables().values(), ClusterMapCodec::writeTable);
         writeList(writer, map.accessKeys().values(), ClusterMapCodec::writeAccessKey);
-        writer.writeVarint(map.inheritedTables().idLimit());
-        writeList(writer, map.inheritedTables().deleted(), ClusterMapCodec::writeTable);
+        writeList(writer, map.deletedTables().entries(), (target, entry) -> {
+            writeTable(target, entry.table());
+            target.writeVarint(entry.deletionWallMillis()).writeVarint(entry.remainingMinutes());
+        });
         writeList(
                 writer,
                 map.executedCalls().entries(),
@@ -275,7 +289,12 @@ public final class ClusterMapCodec {
         }
         TableHistory history = table.history();
         writer.writeByte(HISTORY_FLAG
-                | (table.deleting() ? DELETING_FLAG : 0)
+                | switch (table.state()) {
+                    case ACTIVE -> 0;
+                    case DELETING -> DELETING_FLAG;
+                    case PURGING -> PURGING_FLAG;
+                    case UNDELETING -> UNDELETING_FLAG;
+                }
                 | (history.restored() ? RESTORED_FLAG : 0)
                 | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
         writer.writeVarint(history.activationMillis())
@@ -283,6 +302,7 @@ public final class ClusterMapCodec {
                 .writeVarint(history.settingsVersion())
                 .writeVarint(history.legacyTableId());
         history.restorePoint().writeTo(writer);
+        writer.writeVarint(history.undeletionCount());
     }
 
     private static TableDefinition readTable(ByteReader reader, int formatVersion) {
@@ -302,12 +322,18 @@ public final class ClusterMapCodec {
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
-                (flags & DELETING_FLAG) != 0,
+                switch (flags & (DELETING_FLAG | PURGING_FLAG | UNDELETING_FLAG)) {
+                    case DELETING_FLAG -> TableDefinition.State.DELETING;
+                    case PURGING_FLAG -> TableDefinition.State.PURGING;
+                    case UNDELETING_FLAG -> TableDefinition.State.UNDELETING;
+                    default -> TableDefinition.State.ACTIVE;
+                },
                 (flags & PIPELINED_FLAG) != 0 ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE,
-                readHistory(reader, flags, formatVersion < 4 ? id : 0));
+                readHistory(reader, flags, id, formatVersion));
     }
 
-    private static TableHistory readHistory(ByteReader reader, int flags, int defaultLegacyTableId) {
+    private static TableHistory readHistory(ByteReader reader, int flags, int tableId, int formatVersion) {
+        int defaultLegacyTableId = formatVersion < 4 ? tableId : 0;
         if ((flags & HISTORY_FLAG) == 0) {
             return TableHistory.EMPTY.withLegacyTableId(defaultLegacyTableId);
         }
@@ -321,7 +347,8 @@ public final class ClusterMapCodec {
                 settingsVersion,
                 (flags & RESTORED_FLAG) != 0,
                 RestorePoint.readFrom(reader),
-                legacyTableId == 0 ? defaultLegacyTableId : legacyTableId);
+                legacyTableId == 0 ? defaultLegacyTableId : legacyTableId,
+                formatVersion < 4 ? 0 : reader.readVarint());
     }
 
     private static void writeKeyAttribute(ByteWriter writer, KeyAttribute attribute) {

@@ -97,12 +97,14 @@ public sealed interface ControlMessage {
     }
 
     /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
-    record Heartbeat(List<Long> roundTripNanosBySite, Health health, DiskUsage disk) implements ControlMessage {
+    record Heartbeat(List<Long> roundTripNanosBySite, Health health, DiskUsage disk, boolean isDiskNearlyFull)
+            implements ControlMessage {
         static Heartbeat readFrom(ByteReader reader) {
             return new Heartbeat(
                     ClusterMapCodec.readList(reader, ByteReader::readVarlong),
                     Health.readFrom(reader),
-                    new DiskUsage(reader.readVarlong(), reader.readVarlong()));
+                    new DiskUsage(reader.readVarlong(), reader.readVarlong()),
+                    reader.readBoolean());
         }
 
         @Override
@@ -114,7 +116,7 @@ public sealed interface ControlMessage {
         public void writeTo(ByteWriter writer) {
             ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
             health.writeTo(writer);
-            writer.writeVarint(disk.storedBytes()).writeVarint(disk.freeBytes());
+            writer.writeVarint(disk.storedBytes()).writeVarint(disk.freeBytes()).writeBoolean(isDiskNearlyFull);
         }
     }
 

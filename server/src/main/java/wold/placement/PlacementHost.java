@@ -10,7 +10,7 @@ import wold.catalog.Catalog;
 import wold.catalog.ItemExpiry;
 import wold.catalog.MapCatalog;
 import wold.catalog.SiteClocks;
-import wold.catalog.TableDropper;
+import wold.catalog.TableTransitions;
 import wold.codec.ByteReader;
 import wold.expression.ExpressionCompiler;
 import wold.metadata.ClusterMap;
@@ -61,12 +61,13 @@ public final class PlacementHost implements MessageHandler, Membership {
             ShardRouter router,
             Database database,
             IntFunction<@Nullable ReplicaStatus> getLeaderStatus,
-            BooleanSupplier isClusterTimeSynchronized) {}
+            BooleanSupplier isClusterTimeSynchronized,
+            BooleanSupplier isDiskFull) {}
 
     private final ControlContext context;
     private final Collaborators collaborators;
     private final MetadataClient metadata;
-    private final TableDropper dropper;
+    private final TableTransitions transitions;
     private final Catalog catalog;
     private final SiteClocks siteClocks;
     private final ItemExpiry expiry;
@@ -91,9 +92,9 @@ public final class PlacementHost implements MessageHandler, Membership {
         Database database = collaborators.database();
         ExpressionCompiler compiler = new ExpressionCompiler();
         metadata = new MetadataClient(context, database, compiler);
-        dropper = new TableDropper(context, database, metadata);
+        transitions = new TableTransitions(context, database, metadata);
         siteClocks = new SiteClocks(context, collaborators.peers());
-        catalog = new MapCatalog(context, database, metadata, dropper, siteClocks, null);
+        catalog = new MapCatalog(context, database, metadata, transitions, siteClocks, null);
         health = new HealthMonitor(context, collaborators.getLeaderStatus());
         expiry = new ItemExpiry(
                 context,
@@ -116,7 +117,7 @@ public final class PlacementHost implements MessageHandler, Membership {
                     .toArray();
             gossip = new MapGossip(context, seedIds);
             join = new JoinProtocol(context, metadata, seedIds);
-            reporter.startHeartbeats(collector, health);
+            reporter.startHeartbeats(collector, health, collaborators.isDiskFull());
             context.schedulePeriodic(settings.controlIntervalNanos(), this::runController);
             context.schedulePeriodic(2 * settings.heartbeatIntervalNanos(), () -> {
                 sendReplacementTimers();
@@ -236,7 +237,7 @@ public final class PlacementHost implements MessageHandler, Membership {
         if (status == null) {
             controller = null;
         } else if (controller == null || controller.getTerm() != status.term()) {
-            controller = new Controller(context, metadata, dropper, liveness, shedder, status.term());
+            controller = new Controller(context, metadata, transitions, liveness, shedder, status.term());
         } else {
             controller.runStep();
         }

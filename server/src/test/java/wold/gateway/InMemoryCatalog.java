@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import wold.catalog.Catalog;
@@ -11,6 +12,7 @@ import wold.catalog.TablePublication;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
+import wold.metadata.DeletedTables;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 
@@ -73,8 +75,18 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public TableDefinition findDeletedInheritedTable(String name) {
-        return null;
+    public DeletedTables getDeletedTables() {
+        return DeletedTables.NONE;
+    }
+
+    @Override
+    public void undeleteTable(String name, UUID tableId, Consumer<MapStatus> callback) {
+        finish(MapStatus.NOT_FOUND, callback);
+    }
+
+    @Override
+    public void purgeTable(String name, UUID tableId, Consumer<MapStatus> callback) {
+        finish(MapStatus.NOT_FOUND, callback);
     }
 
     @Override

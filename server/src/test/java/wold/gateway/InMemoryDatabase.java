@@ -145,6 +145,11 @@ public class InMemoryDatabase implements Database {
     }
 
     @Override
+    public void setTableHidden(int tableId, boolean isHidden, long mapVersion, int shard, Consumer<Result> callback) {
+        throw new AssertionError("the gateway deletes tables through the catalog");
+    }
+
+    @Override
     public void dropTable(int tableId, int shard, Consumer<Result> callback) {
         throw new AssertionError("the gateway deletes tables through the catalog");
     }

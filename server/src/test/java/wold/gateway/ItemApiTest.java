@@ -274,7 +274,7 @@ class ItemApiTest {
         assertThat(fixture.call("PutItem", PUT).getText()).isEqualTo("{}");
         assertThat(fixture.call("GetItem", GET).getJson().get("Item")).isEqualTo(parseJson(KEY));
         fixture.database.scriptedResults.addAll(List.of(deleted, deleted));
-        assertThat(fixture.call("PutItem", PUT).getErrorType()).isEqualTo("ResourceNotFoundException");
+        assertThat(fixture.call("PutItem", PUT).getErrorType()).isEqualTo("ServiceUnavailable");
     }
 
     @Test

@@ -14,7 +14,6 @@ import wold.routing.Topologies;
 
 class TableDeletionsTest {
     private static final TableDefinition ACCOUNTS = createTable(7, "accounts");
-    private static final long WINDOW_MILLIS = 22 * 60_000;
 
     @Test
     void confirmsNoEarlierWriteAfterTheTombstoneIsEvicted() {

@@ -18,7 +18,9 @@ import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapStatus;
+import wold.metadata.MetadataClient;
 import wold.routing.Topologies;
+import wold.transaction.protocol.ItemChange;
 
 class CatalogTest {
     private static final int SHARD_COUNT = 600;
@@ -146,6 +148,24 @@ class CatalogTest {
         assertThat(createTable("events")).isEqualTo(MapStatus.ALREADY_EXISTS);
         cluster.database.unavailableDropShard = -1;
         cluster.runUntil(15_000, () -> catalog.getTable("events") == null);
+        assertThat(cluster.database.droppedShards).hasSize(SHARD_COUNT);
+    }
+
+    @Test
+    void purgesADeletedTableAfterItsLastStep() {
+        createTable("events");
+        deleteTable("events");
+        ClusterMap map = cluster.getHost(6).getMap();
+        int remainingMinutes = map.deletedTables().entries().getFirst().remainingMinutes();
+        ItemChange replacement = MetadataClient.createReplacement(
+                map.withDeletedTables(map.deletedTables().withElapsedTime(_ -> true, remainingMinutes - 10))
+                        .withVersion(map.version() + 1));
+        cluster.database.items.put(replacement.key(), replacement.value());
+        cluster.database.droppedShards.clear();
+
+        cluster.runFor(600_000);
+        assertThat(cluster.database.droppedShards).isEmpty();
+        cluster.runUntil(30_000, () -> catalog.getDeletedTables().entries().isEmpty());
         assertThat(cluster.database.droppedShards).hasSize(SHARD_COUNT);
     }
 

@@ -191,7 +191,13 @@ final class ControlPlaneCluster implements Clock {
             var router = new ShardRouter(
                     self, cache.getMap().topology(), clock, this::isSuspected, this::getRoundTripNanos, this);
             var collaborators = new PlacementHost.Collaborators(
-                    this, this, router, database, this::getLeaderStatus, () -> database.isClusterTimeSynchronized);
+                    this,
+                    this,
+                    router,
+                    database,
+                    this::getLeaderStatus,
+                    () -> database.isClusterTimeSynchronized,
+                    () -> false);
             host = new PlacementHost(self, seeds, loop, cache, collaborators, settings);
             host.setResourceMeter(this);
         }

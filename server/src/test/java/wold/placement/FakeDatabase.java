@@ -106,6 +106,11 @@ final class FakeDatabase implements Database {
     }
 
     @Override
+    public void setTableHidden(int tableId, boolean isHidden, long mapVersion, int shard, Consumer<Result> callback) {
+        dropTable(tableId, shard, callback);
+    }
+
+    @Override
     public void dropTable(int tableId, int shard, Consumer<Result> callback) {
         broadcastRequestCount++;
         answerLater(callback, () -> {

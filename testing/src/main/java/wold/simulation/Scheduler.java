@@ -123,6 +123,10 @@ public final class Scheduler {
         printTrace(() -> "== " + name + " " + subject);
     }
 
+    public boolean hasRecordedEvent(String name) {
+        return coverage.containsKey(name);
+    }
+
     Map<String, Long> getCoverage() {
         return coverage;
     }

@@ -12,6 +12,7 @@ import wold.gateway.api.item.TransactionStatusRequests;
 import wold.gateway.api.item.WriteItemRequest;
 import wold.gateway.api.item.WriteKind;
 import wold.gateway.api.table.CreateTableRequest;
+import wold.gateway.api.table.DeletedTableRequests;
 import wold.gateway.api.table.PublishTablesRequest;
 import wold.gateway.api.table.TableRequests;
 import wold.gateway.api.table.TimeToLiveRequests;
@@ -80,6 +81,9 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 new ApiOperation("CreateTable", Access.ADMINISTER, CreateTableRequest::new),
                 new ApiOperation("UpdateTable", Access.ADMINISTER, TableRequests::prepareUpdate),
                 new ApiOperation("DeleteTable", Access.ADMINISTER, TableRequests::prepareDelete),
+                new ApiOperation("ListDeletedTables", Access.READ_TABLES, DeletedTableRequests::prepareList),
+                new ApiOperation("UndeleteTable", Access.ADMINISTER, DeletedTableRequests::prepareUndelete),
+                new ApiOperation("PurgeTable", Access.ADMINISTER, DeletedTableRequests::preparePurge),
                 new ApiOperation("UpdateTimeToLive", Access.ADMINISTER, TimeToLiveRequests::prepareUpdate),
                 new ApiOperation("PublishTables", Access.ADMINISTER, PublishTablesRequest::new),
                 new ApiOperation("CreateAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareCreate),

@@ -24,6 +24,8 @@ public final class Failures {
             "Another request with this invocation id and body was executed, and its target has changed since. This request had no effect");
     static final Response TABLE_DELETED = ApiError.RESOURCE_NOT_FOUND.toResponse(
             "Requested resource not found: a table was deleted during the request");
+    static final Response TABLE_REJECTED = ApiError.UNAVAILABLE.toResponse(
+            "This request had no effect: its tables exist, but a shard rejected one of them as deleted");
     public static final Response NEWER_TABLE = ApiError.UNAVAILABLE.toResponse(
             NOT_STARTED
                     + "by its arrival or its X-Amz-Date, it may have been sent before the table of this name was created. Sign it again and check the clients' clocks, or send its TableId");

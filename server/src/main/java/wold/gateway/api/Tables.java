@@ -47,9 +47,9 @@ public final class Tables {
         if (table == null) {
             throw createNotFoundError(parseName(nameOrArn));
         }
-        if (table.deleting()) {
+        if (!table.isActive()) {
             // Until every shard has dropped the table, a gateway with an older map can still use it.
-            throw new ApiException(ApiError.UNAVAILABLE, "Table " + table.name() + " is being deleted");
+            throw new ApiException(ApiError.UNAVAILABLE, describeInactiveTable(table));
         }
         KeySchema schema = schemas.get(table.name());
         if (schema == null || schema.getTable() != table) {
@@ -107,5 +107,10 @@ public final class Tables {
     static ApiException createNotFoundError(String name) {
         return new ApiException(
                 ApiError.RESOURCE_NOT_FOUND, "Requested resource not found: Table: " + name + " not found");
+    }
+
+    public static String describeInactiveTable(TableDefinition table) {
+        return "Table " + table.name() + " is being "
+                + (table.state() == TableDefinition.State.UNDELETING ? "undeleted" : "deleted");
     }
 }

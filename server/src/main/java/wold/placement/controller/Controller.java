@@ -11,11 +11,12 @@ import java.util.Set;
 import org.agrona.collections.IntHashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wold.catalog.TableDropper;
-import wold.item.TableDefinition;
+import wold.catalog.TableMaintenance;
+import wold.catalog.TableTransitions;
 import wold.metadata.ClusterMap;
 import wold.metadata.ControlContext;
 import wold.metadata.ControlMessage.FinishedMoves;
+import wold.metadata.ControlMessage.Heartbeat;
 import wold.metadata.MapChange;
 import wold.metadata.MetadataClient;
 import wold.routing.LeaderPlacement;
@@ -39,7 +40,7 @@ public final class Controller {
 
     private final ControlContext context;
     private final MetadataClient metadata;
-    private final TableDropper dropper;
+    private final TableMaintenance tables;
     private final long term;
     private final LivenessTracker liveness;
     private final LeaderSiteSelector siteSelector;
@@ -49,18 +50,17 @@ public final class Controller {
     private long nextStepNanos = Long.MIN_VALUE;
     private long nextRefreshNanos;
     private boolean updating;
-    private boolean dropping;
 
     public Controller(
             ControlContext context,
             MetadataClient metadata,
-            TableDropper dropper,
+            TableTransitions transitions,
             LivenessTracker liveness,
             LeaderShedder shedder,
             long term) {
         this.context = context;
         this.metadata = metadata;
-        this.dropper = dropper;
+        tables = new TableMaintenance(context, metadata, transitions);
         this.term = term;
         this.liveness = liveness;
         this.shedder = shedder;
@@ -100,12 +100,17 @@ public final class Controller {
             updateTopology();
         }
 
-        if (!dropping) {
-            map.tables().values().stream()
-                    .filter(TableDefinition::deleting)
-                    .findFirst()
-                    .ifPresent(this::resumeDeletion);
-        }
+        tables.runStep(map.topology().getNodes().stream()
+                .filter(this::isDiskNearlyFull)
+                .map(node -> node.member().name())
+                .toList());
+    }
+
+    private boolean isDiskNearlyFull(NodeEntry node) {
+        Heartbeat heartbeat = liveness.getHeartbeat(node.getId());
+        return heartbeat != null
+                && heartbeat.isDiskNearlyFull()
+                && !node.member().gatewayOnly();
     }
 
     private void updateTopology() {
@@ -166,18 +171,6 @@ public final class Controller {
             }
         }
         return nodes.reversed().equals(topology.getNodes()) ? topology : topology.withNodes(nodes);
-    }
-
-    /** Waits first, because the node that marked the table normally finishes the deletion itself. */
-    private void resumeDeletion(TableDefinition table) {
-        dropping = true;
-        context.scheduleOnce(context.settings().updateTimeoutNanos(), () -> {
-            if (table.equals(context.getMap().tables().get(table.name()))) {
-                dropper.dropTable(table, _ -> dropping = false);
-            } else {
-                dropping = false;
-            }
-        });
     }
 
     private static void logChanges(Topology before, Topology after) {

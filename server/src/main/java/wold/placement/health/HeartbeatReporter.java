@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.ControlContext;
@@ -22,6 +23,8 @@ import wold.runtime.PeerStatus;
  * redirect, and a failure adds no traffic: the reports of a dead node just stop.
  */
 public final class HeartbeatReporter {
+    private static final int NEARLY_FULL_PERCENT = 90;
+
     private final ControlContext context;
     private final PeerStatus peers;
     private final ShardRouter router;
@@ -42,15 +45,16 @@ public final class HeartbeatReporter {
     }
 
     /** Called on one loop of the node. */
-    public void startHeartbeats(HeartbeatCollector collector, HealthMonitor health) {
-        context.scheduleWithJitter(context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, health));
+    public void startHeartbeats(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
+        context.scheduleWithJitter(
+                context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, health, isDiskFull));
     }
 
-    private void sendHeartbeat(HeartbeatCollector collector, HealthMonitor health) {
+    private void sendHeartbeat(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
         Topology topology = context.getTopology();
         long intervalNanos =
                 context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
-        context.scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, health));
+        context.scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, health, isDiskFull));
         if (topology.hasMember(context.self())
                 && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
             collector.sendOwnHeartbeat(new Heartbeat(
@@ -58,7 +62,8 @@ public final class HeartbeatReporter {
                             .map(site -> measureRoundTripNanos(topology, site))
                             .toList(),
                     health.getNodeHealth(),
-                    health.getDiskUsage()));
+                    health.getDiskUsage(),
+                    isDiskFull.getAsBoolean() || health.getDiskUsage().getUsedPercent() >= NEARLY_FULL_PERCENT));
         }
     }
 

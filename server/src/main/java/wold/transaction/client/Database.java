@@ -42,7 +42,7 @@ public interface Database {
      * Commits operations on distinct keys atomically, at most once for {@code token}. Answers Committed, Cancelled,
      * Revoked, Mismatch, InProgress or Unknown. Without operations it only looks the token up, and can answer Absent. A Cancelled
      * with the reason TABLE_DELETED is no outcome: the token can still commit with the keys of a newer table.
-     * It answers Refused for a commit that a restore may have reverted, and for one whose operations name a deleted table.
+     * It answers Refused for a commit that a restore may have reverted, and for one whose operations name a deleted table. So does a rejection for a deleted table after several transmissions.
      *
      * @param payload identifies the client's actions, and must not depend on the ids or schemas of their tables
      * @param keyLocators one for each operation, which a cancellation keeps in that operation's reason; or none
@@ -91,4 +91,7 @@ public interface Database {
 
     /** Makes one shard reject a table permanently and reclaim its rows. Answers Committed or Unknown. Idempotent. */
     void dropTable(int tableId, int shard, Consumer<Result> callback);
+
+    /** Makes one shard reject a table and keep its rows, or accept it again, as the map of {@code mapVersion} requires. Answers like {@link #dropTable}. */
+    void setTableHidden(int tableId, boolean isHidden, long mapVersion, int shard, Consumer<Result> callback);
 }

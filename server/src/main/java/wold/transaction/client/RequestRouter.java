@@ -394,6 +394,13 @@ public final class RequestRouter {
     }
 
     private void completeRequest(PendingRequest pending, Result result, @Nullable Position position) {
+        if (pending.mayHaveStarted
+                && result instanceof Result.Cancelled cancelled
+                && cancelled.hasDeletedTable()
+                && isWrite(pending.request)) {
+            // That rejection is not recorded, so another transmission can still apply after an undeletion.
+            result = new Result.Refused(Result.Cause.TABLE_DELETED);
+        }
         BiConsumer<Result, @Nullable Position> callback = Objects.requireNonNull(pending.callback);
         requestsById.removeEntry(pending);
         services.timers.cancelTask(pending.timerId, pending);
@@ -461,7 +468,12 @@ public final class RequestRouter {
     private static boolean isWrite(@Nullable Request request) {
         return switch (request) {
             case null -> false;
-            case Request.Submit _, Request.Revoke _, Request.Write _, Request.DropTable _, Request.FenceMap _ -> true;
+            case Request.Submit _,
+                    Request.Revoke _,
+                    Request.Write _,
+                    Request.DropTable _,
+                    Request.SetTableHidden _,
+                    Request.FenceMap _ -> true;
             case Request.Describe _,
                     Request.Read _,
                     Request.EstimateSize _,

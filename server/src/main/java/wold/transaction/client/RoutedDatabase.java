@@ -141,6 +141,11 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
+    public void setTableHidden(int tableId, boolean isHidden, long mapVersion, int shard, Consumer<Result> callback) {
+        sendRequest(shard, new Request.SetTableHidden(tableId, isHidden, mapVersion), callback);
+    }
+
+    @Override
     public void dropTable(int tableId, int shard, Consumer<Result> callback) {
         sendRequest(shard, new Request.DropTable(tableId), callback);
     }

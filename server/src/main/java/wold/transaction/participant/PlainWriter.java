@@ -69,7 +69,8 @@ public final class PlainWriter {
         Operation operation = write.operation();
         WriteId id = write.requestId();
         Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(operation, 0);
-        if (id != null && id.legacy() instanceof WriteId.Legacy legacy) {
+        if (id != null && id.legacy() != null) {
+            WriteId.Legacy legacy = id.legacy();
             var legacyId = new WriteId(legacy.digest(), id.firstAttemptNonce(), id.receiptNonce());
             Digest legacyPayload = computePayload(operation, legacy.tableId());
             if (hasEntry(leader, legacyId, legacyPayload)) {
@@ -148,10 +149,21 @@ public final class PlainWriter {
         }
     }
 
-    /** Replies after the pending votes on the table are resolved, so that no transaction with the table follows its deletion. */
     public void handleDropTable(ShardLeader leader, Caller caller, int tableId) {
         leader.appendCommand(new Command.DropTable(tableId), true);
         leader.dropTable(tableId);
+        replyAfterPendingVotes(leader, caller, tableId);
+    }
+
+    public void handleSetTableHidden(ShardLeader leader, Caller caller, Request.SetTableHidden request) {
+        var command = new Command.SetTableHidden(request.tableId(), request.isHidden(), request.mapVersion());
+        leader.appendCommand(command, true);
+        leader.setTableHidden(command);
+        replyAfterPendingVotes(leader, caller, request.tableId());
+    }
+
+    /** Replies after the pending votes on the table are resolved, so that no transaction with the table follows its deletion. */
+    private static void replyAfterPendingVotes(ShardLeader leader, Caller caller, int tableId) {
         List<Mark> marks = ItemMarks.listPendingMarks(leader.marks, tableId);
         int[] remainingCount = {marks.size() + 1};
         Runnable countDown = () -> {

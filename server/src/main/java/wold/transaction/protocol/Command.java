@@ -44,6 +44,9 @@ public sealed interface Command {
 
     record DropTable(int tableId) implements Command {}
 
+    /** A hidden table keeps its rows, but is rejected like a dropped one. The entry with the highest {@code mapVersion} decides. */
+    record SetTableHidden(int tableId, boolean isHidden, long mapVersion) implements Command {}
+
     record FenceMap(long minMapVersion) implements Command {}
 
     record SetSnapshot(SnapshotState state) implements Command {}

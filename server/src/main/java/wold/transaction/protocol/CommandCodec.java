@@ -24,7 +24,8 @@ public final class CommandCodec {
         DROP_VOTES,
         SET_CLOCK_OFFSET,
         SET_SNAPSHOT,
-        FENCE_MAP
+        FENCE_MAP,
+        SET_TABLE_HIDDEN
     }
 
     private static final Type[] TYPES = Type.values();
@@ -82,6 +83,7 @@ public final class CommandCodec {
                 writeType(writer, Type.ADVANCE_CLOCK).writeVarint(advance.clockMillis());
             case Command.SetClockOffset offset ->
                 writeType(writer, Type.SET_CLOCK_OFFSET).writeVarint(offset.offsetMillis());
+            case Command.SetTableHidden change -> writeSetTableHidden(writeType(writer, Type.SET_TABLE_HIDDEN), change);
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Command.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Command.SetSnapshot snapshot -> snapshot.state().writeTo(writeType(writer, Type.SET_SNAPSHOT));
@@ -150,6 +152,14 @@ public final class CommandCodec {
 
     private static RecordOrigin readOrigin(ByteReader body) {
         return body.hasRemaining() ? new RecordOrigin(body.readLong()) : RecordOrigin.UNKNOWN;
+    }
+
+    public static void writeSetTableHidden(ByteWriter writer, Command.SetTableHidden command) {
+        writer.writeVarint(command.tableId()).writeBoolean(command.isHidden()).writeVarint(command.mapVersion());
+    }
+
+    public static Command.SetTableHidden readSetTableHidden(ByteReader reader) {
+        return new Command.SetTableHidden(reader.readVarint(), reader.readBoolean(), reader.readVarlong());
     }
 
     public static Command.Fence readFence(ByteReader body) {

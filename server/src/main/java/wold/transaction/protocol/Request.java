@@ -36,6 +36,9 @@ public sealed interface Request {
 
     record DropTable(int tableId) implements Request {}
 
+    /** See {@link Command.SetTableHidden}. */
+    record SetTableHidden(int tableId, boolean isHidden, long mapVersion) implements Request {}
+
     /** Makes the shard refuse every request that a cluster map before {@code minMapVersion} has authorized. */
     record FenceMap(long minMapVersion) implements Request {}
 

@@ -17,6 +17,7 @@ final class RequestCodec {
         REVOKE,
         WRITE,
         DROP_TABLE,
+        SET_TABLE_HIDDEN,
         FENCE_MAP,
         READ,
         COLLECT,
@@ -59,6 +60,11 @@ final class RequestCodec {
                 writer.writeVarint(write.roundTripMillis());
                 write.resendContext().writeTo(writer);
             }
+            case Request.SetTableHidden(int tableId, boolean isHidden, long mapVersion) ->
+                writeType(writer, Type.SET_TABLE_HIDDEN)
+                        .writeVarint(tableId)
+                        .writeBoolean(isHidden)
+                        .writeVarint(mapVersion);
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.EstimateSize estimate ->
                 writeType(writer, Type.ESTIMATE_SIZE)
@@ -107,6 +113,8 @@ final class RequestCodec {
                         FieldCodec.readOperation(reader),
                         reader.readVarint(),
                         ResendContext.readFrom(reader));
+            case SET_TABLE_HIDDEN ->
+                new Request.SetTableHidden(reader.readVarint(), reader.readBoolean(), reader.readVarlong());
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case ESTIMATE_SIZE -> new Request.EstimateSize(reader.readVarint(), reader.readVarint());
             case FENCE_MAP -> new Request.FenceMap(reader.readVarlong());

@@ -17,6 +17,7 @@ import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.Vote;
 import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Position;
@@ -55,7 +56,11 @@ public final class ShardLeader extends LeaderLog {
     public int uncommittedWriteCount;
 
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
+
+    /** Includes the hidden tables. */
     private final IntHashSet droppedTableIds = new IntHashSet();
+
+    private final HiddenTables hiddenTables = new HiddenTables();
     private final Consumer<ShardLeader> scheduleSweep;
     private long minMapVersion;
     private long highestFenceTerm;
@@ -72,6 +77,7 @@ public final class ShardLeader extends LeaderLog {
                 .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
         minMapVersion = state.getMinMapVersion();
         state.getDroppedTableIds().forEachInt(this::dropTable);
+        state.getHiddenTables().listCommands().forEach(this::setTableHidden);
     }
 
     public long prefetchFields() {
@@ -160,11 +166,29 @@ public final class ShardLeader extends LeaderLog {
         return isOld;
     }
 
+    public void setTableHidden(Command.SetTableHidden command) {
+        int tableId = command.tableId();
+        boolean hasRows = !droppedTableIds.contains(tableId) || hiddenTables.hasCommand(tableId);
+        if (hasRows && hiddenTables.applyCommand(command)) {
+            if (command.isHidden()) {
+                rejectTable(tableId);
+            } else {
+                droppedTableIds.remove(tableId);
+            }
+        }
+    }
+
     public void dropTable(int tableId) {
+        hiddenTables.removeTable(tableId);
+        rejectTable(tableId);
+    }
+
+    private void rejectTable(int tableId) {
         droppedTableIds.add(tableId);
         highestDroppedTableId = Math.max(highestDroppedTableId, tableId);
     }
 
+    /** Also holds for a hidden table. */
     public boolean isTableDropped(byte[] key) {
         int tableId = KeyLayout.getTableId(key);
         return tableId <= highestDroppedTableId && droppedTableIds.contains(tableId);

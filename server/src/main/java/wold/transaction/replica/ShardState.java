@@ -20,7 +20,7 @@ import wold.transaction.protocol.ItemChange;
 
 /** A shard's state after its committed commands, the same on every replica. */
 public final class ShardState {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final int MIN_FORMAT_VERSION = 2;
     private static final int MIN_PREFETCHED_BATCH_ENTRIES = 64;
     private static final byte[] STATE_KEY = {0, 0, 0, 0, 1};
@@ -44,6 +44,7 @@ public final class ShardState {
     private final RetainedEntries entries = new RetainedEntries();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
+    private final HiddenTables hiddenTables = new HiddenTables();
     private long minMapVersion;
     private int attemptCount;
     private int voteCount;
@@ -131,6 +132,10 @@ public final class ShardState {
         return minMapVersion;
     }
 
+    HiddenTables getHiddenTables() {
+        return hiddenTables;
+    }
+
     public IntHashSet getDroppedTableIds() {
         return droppedTableIds;
     }
@@ -184,6 +189,12 @@ public final class ShardState {
             }
             case ADVANCE_CLOCK -> ledger.advanceClock(command.readVarlong());
             case SET_CLOCK_OFFSET -> ledger.setClockOffsetMillis(command.readVarlong());
+            case SET_TABLE_HIDDEN -> {
+                Command.SetTableHidden change = CommandCodec.readSetTableHidden(command);
+                if (!droppedTableIds.contains(change.tableId())) {
+                    hiddenTables.applyCommand(change);
+                }
+            }
             case DROP_TABLE -> dropTable(command.readVarint());
             case FENCE_MAP -> minMapVersion = Math.max(minMapVersion, command.readVarlong());
             case SET_SNAPSHOT -> snapshot.applyState(command);
@@ -207,6 +218,7 @@ public final class ShardState {
         writer.writeVarint(droppedTableIds.size());
         droppedTableIds.forEachInt(writer::writeVarint);
         writer.writeVarint(minMapVersion);
+        FieldCodec.writeList(writer, hiddenTables.listCommands(), CommandCodec::writeSetTableHidden);
         store.put(STATE_KEY, writer.toByteArray());
     }
 
@@ -253,6 +265,9 @@ public final class ShardState {
             dropTable(reader.readVarint());
         }
         minMapVersion = version == MIN_FORMAT_VERSION ? 0 : reader.readVarlong();
+        if (version >= 4) {
+            FieldCodec.readList(reader, CommandCodec::readSetTableHidden).forEach(hiddenTables::applyCommand);
+        }
         ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
     }
 
@@ -301,6 +316,7 @@ public final class ShardState {
 
     private void dropTable(int tableId) {
         droppedTableIds.add(tableId);
+        hiddenTables.removeTable(tableId);
         store.discardRange(new KeyRange(KeyLayout.createBound(tableId, 0, 1), KeyLayout.createBound(tableId, 1, 1)));
     }
 

@@ -55,7 +55,7 @@ class LivenessTrackerTest {
                 tracker.recordHeartbeat(
                         nodeId,
                         new ControlMessage.Heartbeat(
-                                List.of(0L, 0L, 0L), Health.IDLE, ResourceMeter.NONE.getDiskUsage()),
+                                List.of(0L, 0L, 0L), Health.IDLE, ResourceMeter.NONE.getDiskUsage(), false),
                         nowNanos);
             }
             tracker.advanceTime(topology, nowNanos);

@@ -51,6 +51,7 @@ class CodecTest {
             createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, CONTEXT)),
             createCall(new Request.Write(null, OPERATION, 0, CONTEXT)),
             createCall(new Request.DropTable(4)),
+            createCall(new Request.SetTableHidden(4, true, 1L << 40)),
             createCall(new Request.FenceMap(1L << 40)),
             createCall(new Request.Read(KEYS)),
             createCall(new Request.Collect(8, RANGE, true, 4096)),
@@ -187,6 +188,7 @@ class CodecTest {
                 new Command.SetClockOffset(1L << 36),
                 new Command.SetSnapshot(new SnapshotState(TOKEN, 7, SnapshotState.Phase.CUT, 8, 9)),
                 new Command.FenceMap(1L << 40),
+                new Command.SetTableHidden(6, true, 1L << 40),
                 new Command.DropTable(6));
         for (Command command : commands) {
             ByteWriter writer = new ByteWriter(1);
@@ -213,6 +215,7 @@ class CodecTest {
             case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
             case SET_SNAPSHOT -> new Command.SetSnapshot(SnapshotState.readFrom(reader));
             case FENCE_MAP -> new Command.FenceMap(reader.readVarlong());
+            case SET_TABLE_HIDDEN -> CommandCodec.readSetTableHidden(reader);
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
         };
     }

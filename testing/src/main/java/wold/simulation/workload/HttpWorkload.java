@@ -21,7 +21,11 @@ public interface HttpWorkload {
     static List<HttpWorkload> drawWorkloads(SimulatedCluster cluster) {
         // Only with a short token window can a request wait until its ledger entry has expired.
         double probability = cluster.settings.hasShortTokenWindow() ? 0.7 : 0.2;
-        return List.of(new CounterWorkload(cluster), new ExpiryWorkload(cluster), new TableCycleWorkload(cluster))
+        return List.of(
+                        new CounterWorkload(cluster),
+                        new ExpiryWorkload(cluster),
+                        new TableCycleWorkload(cluster),
+                        new UndeleteWorkload(cluster))
                 .stream()
                 .filter(_ -> cluster.scheduler.drawChance(probability))
                 .toList();

@@ -103,7 +103,7 @@ final class TableChurn {
                 scheduler.recordEvent("table.deleted", table.name());
                 deletedKeyCount = keys.size();
                 createNextTable();
-            } else if (current.deleting()) {
+            } else if (!current.isActive()) {
                 pollDeletion(table);
             } else {
                 throw new SimulationFailure("a strong read after the deletion returned " + current);

@@ -69,10 +69,11 @@ class TableDeletionOrderTest {
         scenario.waitUntil(
                 "the table is deleting",
                 () -> api.fixedLoop
-                        .getNodeLoop()
-                        .getCatalog()
-                        .getTable("deleted")
-                        .deleting());
+                                .getNodeLoop()
+                                .getCatalog()
+                                .getTable("deleted")
+                                .state()
+                        == TableDefinition.State.DELETING);
 
         String errorType = SimulatedApi.getErrorType(api.sendRequest("Scan", "{'TableName':'deleted'}"));
         scenario.commitWrite(Scenario.SITE_B, scenario.createPlainWrite(deletedKey));

@@ -8,7 +8,7 @@ import wold.item.ConflictMode;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFileOption;
 
-@Command(name = "table", description = "Show and change the table settings that the AWS tools do not know.")
+@Command(name = "table", description = "Change the table settings that the AWS tools do not know, and undelete tables.")
 public final class TableCommand {
     @Command(name = "describe", description = "Print a table's definition and conflict mode, as JSON.")
     void describeTable(@Mixin ClusterFileOption cluster, @Parameters(paramLabel = "TABLE") String tableName) {
@@ -35,5 +35,24 @@ public final class TableCommand {
             }
         }
         System.out.println("Table " + tableName + " is " + mode + ".");
+    }
+
+    @Command(
+            name = "list-deleted",
+            description = "Print the deleted tables that can be undeleted, oldest first, as JSON.")
+    void listDeletedTables(@Mixin ClusterFileOption cluster) {
+        cluster.printResponse("ListDeletedTables", Map.of());
+    }
+
+    @Command(name = "undelete", description = "Reverse a table's deletion. Its name must be free.")
+    void undeleteTable(@Mixin DeletedTableOptions table) {
+        table.callOperation("UndeleteTable");
+        System.out.println("Undeleted table " + table.name + ".");
+    }
+
+    @Command(name = "purge", description = "Discard the items of a deleted table now. This cannot be reversed.")
+    void purgeTable(@Mixin DeletedTableOptions table) {
+        table.callOperation("PurgeTable");
+        System.out.println("Purged deleted table " + table.name + ".");
     }
 }

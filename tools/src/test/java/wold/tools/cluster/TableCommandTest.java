@@ -15,7 +15,7 @@ class TableCommandTest {
     private final StringWriter errors = new StringWriter();
 
     @Test
-    void setsTheConflictModeWhileANodeIsDownAndNamesBadArguments(@TempDir Path directory) {
+    void changesATableWhileANodeIsDownAndNamesBadArguments(@TempDir Path directory) {
         try (LocalCluster cluster =
                         LocalCluster.start(directory, LocalClusterTest.OPTIONS.withBasePort(FreePorts.findRange(6)));
                 var client = new AdminClient(cluster.getClusterFile())) {
@@ -40,7 +40,30 @@ class TableCommandTest {
             cluster.killNode("c0");
             assertThat(setConflictMode(cluster, "counters", "exclusive")).isZero();
             assertThat(getConflictMode(client)).isEqualTo("EXCLUSIVE");
+
+            assertUndeletionAndPurge(cluster, client);
         }
+    }
+
+    private void assertUndeletionAndPurge(LocalCluster cluster, AdminClient client) {
+        Map<String, String> table = Map.of("TableName", "counters");
+        client.callCluster("UpdateTable", Map.of("TableName", "counters", "DeletionProtectionEnabled", false));
+        client.callCluster("PutItem", Map.of("TableName", "counters", "Item", Map.of("id", Map.of("S", "a"))));
+        assertThat(runCommand(cluster, "purge", "counters")).isEqualTo(1);
+        client.callCluster("DeleteTable", table);
+        assertThat(runCommand(cluster, "undelete", "counters")).isZero();
+        assertThat(client.callCluster("Scan", table).path("Count").asInt()).isOne();
+
+        client.callCluster("DeleteTable", table);
+        assertThat(runCommand(cluster, "purge", "counters")).isZero();
+        assertThat(runCommand(cluster, "undelete", "counters")).isEqualTo(1);
+        assertThat(errors.toString()).contains("there is no deleted table counters");
+    }
+
+    private int runCommand(LocalCluster cluster, String command, String tableName) {
+        return Main.createCommandLine()
+                .setErr(new PrintWriter(errors, true))
+                .execute("table", command, "--cluster=" + cluster.getClusterFilePath(), tableName);
     }
 
     private int setConflictMode(LocalCluster cluster, String tableName, String mode) {

@@ -218,7 +218,7 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
         boolean isCompared = rejection == null;
         List<Operation> inherited = new ArrayList<>();
         for (UnboundAction action : unboundActions) {
-            TableDefinition deleted = catalog.findDeletedInheritedTable(action.tableName());
+            TableDefinition deleted = catalog.getDeletedTables().findLegacyTable(action.tableName());
             TableDefinition table = deleted == null ? catalog.getTable(action.tableName()) : deleted;
             if (table == null) {
                 return false;

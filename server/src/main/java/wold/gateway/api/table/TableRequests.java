@@ -13,6 +13,7 @@ import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
 import wold.gateway.api.Failures;
 import wold.gateway.api.TableSizes;
+import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.item.ConflictMode;
@@ -124,7 +125,7 @@ public final class TableRequests {
                         // A concurrent update may have cleared the protection after this call's read.
                         TableDefinition deleted = table.withSettings(
                                         false, table.timeToLiveAttribute(), table.conflictMode())
-                                .withState(table.id(), true);
+                                .withState(table.id(), TableDefinition.State.DELETING);
                         respondWithTable(call, "TableDescription", deleted, null);
                     } else {
                         respondWithFailure(call, status, target.name());
@@ -197,8 +198,8 @@ public final class TableRequests {
 
     static void respondWithFailure(Call call, MapStatus status, String name) {
         TableDefinition table = call.getContext().catalog().getTable(name);
-        if (status == MapStatus.NOT_FOUND && table != null && table.deleting()) {
-            call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse("Table " + name + " is being deleted"));
+        if (status == MapStatus.NOT_FOUND && table != null && !table.isActive()) {
+            call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse(Tables.describeInactiveTable(table)));
             return;
         }
         call.sendResponse(Failures.describeStatus(
@@ -211,7 +212,13 @@ public final class TableRequests {
             json.writeObjectPropertyStart(memberName)
                     .writeStringProperty("TableName", table.name())
                     .writeStringProperty("TableArn", call.getContext().tables().formatArn(table.name()))
-                    .writeStringProperty("TableStatus", table.deleting() ? "DELETING" : "ACTIVE")
+                    .writeStringProperty(
+                            "TableStatus",
+                            switch (table.state()) {
+                                case ACTIVE -> "ACTIVE";
+                                case DELETING, PURGING -> "DELETING";
+                                case UNDELETING -> "CREATING";
+                            })
                     .writeNumberProperty("CreationDateTime", creationSeconds)
                     .writeStringProperty("TableId", table.computeUuid().toString())
                     .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected())

@@ -1,0 +1,47 @@
+package wold.catalog;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Set;
+import wold.metadata.DeletedTables;
+
+/**
+ * Counts the retention of deleted tables down in steps. It compares no timestamps, and counts only the time in which it
+ * runs, so no jump of a wall clock, a monotonic clock or cluster time shortens a retention.
+ */
+public final class RetentionTimer {
+    private static final int STEP_MINUTES = 10;
+
+    /** Covers a monotonic clock that runs 0.8% fast, and 100 jumps. */
+    public static final int MARGIN_MINUTES = 2 * STEP_MINUTES;
+
+    static final int RETENTION_MINUTES = 24 * 60 + MARGIN_MINUTES;
+
+    private static final long MAX_COUNTED_TICK_NANOS = SECONDS.toNanos(5);
+
+    /** The entries at the start of this step. One that another timer has counted down since then no longer equals them. */
+    private Set<DeletedTables.Entry> timedEntries = Set.of();
+
+    private long elapsedNanos;
+    private long tickNanos;
+
+    /** Returns whether the current step has ended. The next one starts once {@code tables} has the result of {@link #applyStep}. */
+    boolean advanceTime(DeletedTables tables, long nowNanos) {
+        elapsedNanos += Math.clamp(nowNanos - tickNanos, 0, MAX_COUNTED_TICK_NANOS);
+        tickNanos = nowNanos;
+        if (tables.entries().stream().noneMatch(timedEntries::contains)) {
+            timedEntries = Set.copyOf(tables.listRetained());
+            elapsedNanos = 0;
+        }
+        return hasStepEnded();
+    }
+
+    DeletedTables applyStep(DeletedTables tables) {
+        return hasStepEnded() ? tables.withElapsedTime(timedEntries::contains, STEP_MINUTES) : tables;
+    }
+
+    private boolean hasStepEnded() {
+        return elapsedNanos >= MINUTES.toNanos(STEP_MINUTES);
+    }
+}

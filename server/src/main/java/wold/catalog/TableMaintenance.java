@@ -1,0 +1,79 @@
+package wold.catalog;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.item.TableDefinition;
+import wold.metadata.ClusterMap;
+import wold.metadata.ControlContext;
+import wold.metadata.DeletedTables;
+import wold.metadata.MapChange.Outcome;
+import wold.metadata.MetadataClient;
+
+/** The controller's work on tables: it ends the retention of deleted tables, and finishes interrupted transitions. */
+public final class TableMaintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintenance.class);
+
+    private final ControlContext context;
+    private final MetadataClient metadata;
+    private final TableTransitions transitions;
+    private final RetentionTimer timer = new RetentionTimer();
+    private boolean isUpdating;
+    private boolean isResuming;
+    private boolean isPurging;
+
+    public TableMaintenance(ControlContext context, MetadataClient metadata, TableTransitions transitions) {
+        this.context = context;
+        this.metadata = metadata;
+        this.transitions = transitions;
+    }
+
+    /** {@code fullNodeNames} are the nodes whose disks are nearly full. */
+    public void runStep(List<String> fullNodeNames) {
+        ClusterMap map = context.getMap();
+        boolean hasStepEnded = timer.advanceTime(map.deletedTables(), context.getNanos());
+        List<DeletedTables.Entry> retained = map.deletedTables().listRetained();
+        if (!isUpdating && !fullNodeNames.isEmpty() && !retained.isEmpty()) {
+            LOGGER.warn(
+                    "purging tableCount={} deleted tables, because the disks of nodes={} are nearly full",
+                    retained.size(),
+                    fullNodeNames);
+            isUpdating = true;
+            metadata.updateMap(
+                    current -> Outcome.accept(
+                            current.withDeletedTables(current.deletedTables().withoutRetention(retained::contains))),
+                    _ -> isUpdating = false);
+        } else if (!isUpdating && hasStepEnded) {
+            isUpdating = true;
+            metadata.updateMap(
+                    current -> Outcome.accept(current.withDeletedTables(timer.applyStep(current.deletedTables()))),
+                    _ -> isUpdating = false);
+        }
+        if (!isResuming) {
+            map.tables().values().stream()
+                    .filter(table -> !table.isActive())
+                    .findFirst()
+                    .ifPresent(this::resumeTransition);
+        }
+        if (!isPurging) {
+            map.deletedTables().entries().stream()
+                    .filter(entry -> !entry.isRetained())
+                    .findFirst()
+                    .ifPresent(entry -> purgeTable(entry.table()));
+        }
+    }
+
+    /** Waits first, because the node that started the transition normally finishes it. */
+    private void resumeTransition(TableDefinition table) {
+        isResuming = true;
+        context.scheduleOnce(
+                context.settings().updateTimeoutNanos(),
+                () -> transitions.finishTransition(table.id(), _ -> isResuming = false));
+    }
+
+    private void purgeTable(TableDefinition table) {
+        LOGGER.info("purging deleted table={} with tableId={}", table.name(), table.computeUuid());
+        isPurging = true;
+        transitions.finishTransition(table.id(), _ -> isPurging = false);
+    }
+}

@@ -1,0 +1,102 @@
+package wold.catalog;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.State;
+import wold.metadata.ClusterMap;
+import wold.metadata.CoalescingQueue;
+import wold.metadata.ControlContext;
+import wold.metadata.DeletedTables;
+import wold.metadata.MapChange;
+import wold.metadata.MapStatus;
+import wold.metadata.MetadataClient;
+import wold.transaction.client.Database;
+import wold.transaction.protocol.Result;
+
+/** Finishes a deletion, undeletion or purge that the cluster map has started: on every shard, and then in the map. */
+public final class TableTransitions {
+    private final ControlContext context;
+    private final Database database;
+    private final MetadataClient metadata;
+    private final Map<Integer, CoalescingQueue> queueByTableId = new HashMap<>();
+
+    public TableTransitions(ControlContext context, Database database, MetadataClient metadata) {
+        this.context = context;
+        this.database = database;
+        this.metadata = metadata;
+    }
+
+    /** Answers UNAVAILABLE if no shard answers for the update timeout. Several nodes may run it for one table. */
+    void finishTransition(int tableId, Consumer<MapStatus> callback) {
+        queueByTableId
+                .computeIfAbsent(tableId, _ -> new CoalescingQueue(onDone -> runTransition(tableId, onDone)))
+                .requestRun(status -> {
+                    queueByTableId.computeIfPresent(tableId, (_, queue) -> queue.isIdle() ? null : queue);
+                    callback.accept(status);
+                });
+    }
+
+    private void runTransition(int tableId, Consumer<MapStatus> callback) {
+        ClusterMap map = context.getMap();
+        TableDefinition table = map.tables().values().stream()
+                .filter(candidate -> candidate.id() == tableId && !candidate.isActive())
+                .findFirst()
+                .orElse(null);
+        BiConsumer<Integer, Consumer<Result>> drop = (shard, onResult) -> database.dropTable(tableId, shard, onResult);
+        if (table != null) {
+            broadcastRequest(
+                    table.state() == State.PURGING
+                            ? drop
+                            : (shard, onResult) -> database.setTableHidden(
+                                    tableId, table.state() == State.DELETING, map.version(), shard, onResult),
+                    current -> completeTransition(current, table),
+                    callback);
+        } else if (map.deletedTables().entries().stream()
+                .anyMatch(entry -> entry.table().id() == tableId && !entry.isRetained())) {
+            broadcastRequest(
+                    drop,
+                    current -> current.withDeletedTables(current.deletedTables().withoutTable(tableId)),
+                    callback);
+        } else {
+            callback.accept(MapStatus.OK);
+        }
+    }
+
+    private void broadcastRequest(
+            BiConsumer<Integer, Consumer<Result>> request,
+            UnaryOperator<ClusterMap> completion,
+            Consumer<MapStatus> callback) {
+        new ShardBroadcast(context, request, status -> {
+                    if (status == MapStatus.OK) {
+                        metadata.updateMap(map -> MapChange.Outcome.accept(completion.apply(map)), callback);
+                    } else {
+                        callback.accept(status);
+                    }
+                })
+                .startRequests();
+    }
+
+    private ClusterMap completeTransition(ClusterMap map, TableDefinition started) {
+        TableDefinition table = map.tables().get(started.name());
+        // Another node may have finished this transition, and started a further one.
+        if (table == null
+                || table.state() != started.state()
+                || !table.computeUuid().equals(started.computeUuid())) {
+            return map;
+        }
+        if (table.state() == State.UNDELETING) {
+            return map.withTable(table.withState(table.id(), State.ACTIVE));
+        }
+        ClusterMap changed = map.withoutTable(table.name())
+                .withTableDeletions(map.tableDeletions().withDeletion(table));
+        return table.state() == State.PURGING
+                ? changed
+                : changed.withDeletedTables(map.deletedTables()
+                        .withEntry(new DeletedTables.Entry(
+                                table, context.loop().clock().getWallMillis(), RetentionTimer.RETENTION_MINUTES)));
+    }
+}

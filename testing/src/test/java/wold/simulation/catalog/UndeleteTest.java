@@ -1,0 +1,210 @@
+package wold.simulation.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+import static wold.simulation.SimulatedApi.getErrorType;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.catalog.Catalog;
+import wold.item.TableDefinition;
+import wold.simulation.Scenario;
+import wold.simulation.SimulatedApi;
+import wold.simulation.SimulatedDisk;
+import wold.simulation.SimulatedLoop;
+import wold.simulation.SimulatedNetwork;
+import wold.transaction.protocol.Result;
+
+/** The deletion, undeletion and purge of the table {@code orders}, whose one item counts its writes. */
+class UndeleteTest {
+    private static final String TABLE = "{'TableName':'orders'}";
+    private static final String KEY = "'TableName':'orders','Key':{'k':{'S':'a'}}";
+    private static final String UPDATE =
+            "{" + KEY + ",'UpdateExpression':'ADD n :n','ExpressionAttributeValues':{':n':{'N':'1'}}}";
+    private static final String NOT_FOUND = "ResourceNotFoundException";
+
+    private final Scenario scenario = new Scenario();
+    private final SimulatedApi api = new SimulatedApi(scenario.cluster);
+
+    @BeforeEach
+    void createTable() {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("orders"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesNoResendAgainAfterAnUndeletion(boolean isTransaction) {
+        assertThat(sendWrite(isTransaction, "first")).isEmpty();
+        String tableId = deleteTable();
+        assertThat(sendWrite(isTransaction, "rejected")).isEqualTo(NOT_FOUND);
+        createTable();
+        assertThat(sendWrite(isTransaction, "second")).isEmpty();
+        assertThat(changeTable("UndeleteTable", tableId)).isEqualTo("ResourceInUseException");
+        String secondId = deleteTable();
+
+        assertThat(changeTable("UndeleteTable", tableId)).isEmpty();
+        assertThat(changeTable("UndeleteTable", tableId)).isEmpty();
+
+        assertThat(listDeletedIds()).containsExactly(secondId);
+        assertThat(sendWrite(isTransaction, "first")).isEmpty();
+        assertThat(sendWrite(isTransaction, "second")).isEmpty();
+        assertThat(readWriteCount()).isOne();
+        assertThat(sendWrite(isTransaction, "third")).isEmpty();
+        assertThat(readWriteCount()).isEqualTo(2);
+    }
+
+    /** The longer delay includes a checkpoint. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 70})
+    void keepsTheRowsHiddenAcrossRestartsAndClockJumps(int delaySeconds) {
+        sendWrite(false, "first");
+        TableDefinition table = waitForCatalog().getTable("orders");
+        String tableId = deleteTable();
+        scenario.cluster.listSite(Scenario.SITE_A).forEach(machine -> machine.wallOffsetMillis = 10 * 86_400_000);
+        restartNodes(delaySeconds);
+
+        api.staleTables.put("orders", table);
+        assertThat(sendWrite(false, "rejected")).isEqualTo(NOT_FOUND);
+        assertThat(changeTable("UndeleteTable", tableId)).isEmpty();
+        restartNodes(delaySeconds);
+        assertThat(readWriteCount()).isOne();
+    }
+
+    @Test
+    void ignoresDelayedRequestsOfAReversedDeletion() {
+        sendWrite(false, "first");
+        int internalId = waitForCatalog().getTable("orders").id();
+        String tableId = deleteTable();
+        long deletedVersion = waitForCatalog().getVersion();
+        changeTable("UndeleteTable", tableId);
+
+        hideTable(internalId, deletedVersion);
+        assertThat(changeTable("DeleteTable", tableId)).isEqualTo(NOT_FOUND);
+        assertThat(api.sendDelayedRequest("DeleteTable", TABLE, 3_000).toString())
+                .contains("sent before the table");
+        assertThat(readWriteCount()).isOne();
+
+        String newId = deleteTable();
+        assertThat(changeTable("PurgeTable", tableId)).isEqualTo(NOT_FOUND);
+        assertThat(listDeletedIds()).containsExactly(newId);
+    }
+
+    /** That is the view of a deposed leader that has missed an undeletion. */
+    @Test
+    void reportsNoExistingTableAsMissingIfAShardHidesIt() {
+        hideTable(waitForCatalog().getTable("orders").id(), 1);
+
+        assertThat(getErrorType(api.sendRequest("GetItem", "{" + KEY + "}"))).isEqualTo("ServiceUnavailable");
+    }
+
+    @Test
+    void rejectsNoWriteWhoseFirstTransmissionAppliesAfterTheUndeletion() {
+        TableDefinition table = waitForCatalog().getTable("orders");
+        String tableId = deleteTable();
+        var gateway = scenario.cluster.listSite(Scenario.SITE_C).getFirst();
+        long endNanos = scenario.scheduler.getNanos() + 20 * MILLISECOND;
+        scenario.cluster.network.addFilter(
+                (_, _, type, _) -> type == Scenario.CALL && scenario.scheduler.getNanos() < endNanos
+                        ? 1_900 * MILLISECOND
+                        : SimulatedNetwork.MessageFilter.PASS);
+        api.fixedLoop = gateway.getProcess().loops.getFirst();
+        api.staleTables.put("orders", table);
+        String errorType = sendWrite(false, "delayed");
+        api.staleTables.clear();
+        api.fixedLoop = null;
+
+        assertThat(changeTable("UndeleteTable", tableId)).isEmpty();
+        scenario.scheduler.runFor(3 * SECOND);
+
+        assertThat(readWriteCount()).isOne();
+        assertThat(errorType).isEqualTo("InternalServerError");
+    }
+
+    @Test
+    void undeletesNoPurgedTable() {
+        String tableId = deleteTable();
+
+        assertThat(changeTable("PurgeTable", tableId)).isEmpty();
+
+        assertThat(changeTable("UndeleteTable", tableId)).isEqualTo(NOT_FOUND);
+        assertThat(waitForCatalog().getDeletedTables().entries()).isEmpty();
+    }
+
+    @Test
+    void purgesDeletedTablesOnceADiskIsFull() {
+        String tableId = deleteTable();
+        scenario.scheduler.runFor(5 * SECOND);
+        assertThat(listDeletedIds()).containsExactly(tableId);
+
+        scenario.cluster.listSite(Scenario.SITE_C).getFirst().disk.space = SimulatedDisk.Space.LOW;
+        scenario.scheduler.runFor(5 * SECOND);
+
+        assertThat(waitForCatalog().getDeletedTables().entries()).isEmpty();
+    }
+
+    private void hideTable(int internalId, long mapVersion) {
+        SimulatedLoop loop = scenario.cluster.listLoops().getFirst();
+        List<Result> results = new ArrayList<>();
+        for (int shard = 0; shard < loop.getNodeLoop().getDatabase().getShardCount(); shard++) {
+            int target = shard;
+            scenario.cluster.connectClient(
+                    0,
+                    Scenario.selectSite(Scenario.SITE_A),
+                    client -> client.getNodeLoop()
+                            .getDatabase()
+                            .setTableHidden(internalId, true, mapVersion, target, results::add));
+        }
+        scenario.scheduler.runFor(SECOND);
+        assertThat(results).isNotEmpty().hasOnlyElementsOfType(Result.Committed.class);
+    }
+
+    private void restartNodes(int delaySeconds) {
+        scenario.scheduler.runFor(delaySeconds * SECOND);
+        scenario.cluster.machines.forEach(machine -> machine.killProcess(SECOND));
+        scenario.scheduler.runFor(10 * SECOND);
+    }
+
+    private Catalog waitForCatalog() {
+        scenario.scheduler.runFor(SECOND);
+        return scenario.cluster.listLoops().getFirst().getNodeLoop().getCatalog();
+    }
+
+    /** Returns its TableId. */
+    private String deleteTable() {
+        return api.sendSuccessfulRequest("DeleteTable", TABLE)
+                .requiredAt("/TableDescription/TableId")
+                .asString();
+    }
+
+    /** Returns the error type. */
+    private String changeTable(String operation, String tableId) {
+        return getErrorType(api.sendRequest(operation, "{'TableName':'orders','TableId':'" + tableId + "'}"));
+    }
+
+    private List<String> listDeletedIds() {
+        return api.sendSuccessfulRequest("ListDeletedTables", "{}").findValuesAsString("TableId");
+    }
+
+    /** Returns the error type. */
+    private String sendWrite(boolean isTransaction, String id) {
+        api.invocationId = id;
+        var response = isTransaction
+                ? api.sendRequest(
+                        "TransactWriteItems",
+                        "{'ClientRequestToken':'" + id + "','TransactItems':[{'Update':" + UPDATE + "}]}")
+                : api.sendRequest("UpdateItem", UPDATE);
+        api.invocationId = null;
+        return getErrorType(response);
+    }
+
+    private int readWriteCount() {
+        return api.sendSuccessfulRequest("GetItem", "{" + KEY + "}")
+                .at("/Item/n/N")
+                .asInt(0);
+    }
+}
