@@ -28,6 +28,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [replay-identity](replay-identity.md): How a resend is recognized, and why large outcomes are on disk.
 - [stale-requests](stale-requests.md): Cluster time refuses a request that has outlived its token.
 - [backup](backup.md): A snapshot is a cut in every shard's log, with before-images.
+- [undelete](undelete.md): A deleted table is hidden, and its retention is counted down instead of compared with a clock.
 
 ## Hot items
 

@@ -18,3 +18,11 @@ the outcome in the first and a mismatch in the second. Likewise nothing stored s
 `ItemApiTest.replaysPlainWriteThatOnlyAnEarlierReleaseAccepts`, and `UpgradeTest`, which deletes a table of the real 0.1.0 data. Each failed without its part of the fix. Both scripts pass.
 
 **Cost.** The cluster map has format 3. A mismatch can take a second round trip.
+
+## Less code for 0.1.0 (0.4.0)
+
+A deleted table's definition now [stays in the map](../undelete.md) for a day, so the separate list of 0.1.0's tables is deleted. `UpgradeTest` still deletes such a table and resends its token.
+The limit above became an upgrade step: no table is deleted in the 22 minutes before an upgrade. The expected failure shows what happens without it.
+
+The lenient compilation and the lookup request for plain writes are deleted with their three tests, since they served only requests that no current release accepts.
+Such a resend gets `ValidationException` and applies nothing, so `operator/upgrade_replay_refused` no longer passes. `TokenSchemaTest.replaysCommitOfTheFirstRelease` keeps the check of the old digest.

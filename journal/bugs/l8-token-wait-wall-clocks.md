@@ -85,7 +85,7 @@ repeats, and refuse every write of an SDK that does not number its attempts. Kee
 **Cost.** A restore that ends within 22 minutes of an upgrade or of an evicted deletion can take 22 minutes despite `--skip-token-wait`, also for an old backup or an export, and counts its items twice.
 A backup from that period makes each renamed copy of an upgraded table wait, unless the option is given. Map format 3 grows by up to 9 bytes per tombstone, and an upgrade writes the map once.
 
-## Open cases
+## Cases that 0.3.0 left open
 
 **Found by** the model tester of that fix. Each showed twice on real processes, and also before the fix.
 
@@ -107,3 +107,20 @@ keep the name of a deleted table. `TableDeletionsTest.givesANewTableTheIdOfOneTh
 
 A model tester of the fix for L61 added `old_restore_confirms_reverted_write`: after the `restore --skip-token-wait` of 0.2.0, a current cluster confirms reverted writes, because it
 sees only a `CreateTable`. A new manifest version was rejected. It would miss existing backups, and 0.2.0 could not restore new ones after a rollback.
+
+## Plain writes are identified by name (0.4.0)
+
+**Fix.** The id of a plain write digests its table's name, and its payload has no table id. That needs no tombstone, so neither a collision nor an eviction matters.
+The hash ids, the tombstones' times, the upgrade time, the refusal in `PublishTables` and `MayBeRestored` are deleted.
+
+The earlier objection was that this misses the records of earlier releases. A name from before the upgrade therefore keeps its old id as `legacyTableId`, in a tombstone that is never evicted too.
+The leader uses the old identity only if the ledger has a matching record. Deletions and restores just before an upgrade, and the `restore` of 0.2.0, are excluded by an upgrade step.
+
+**Rejected on paper.** Refusing every deletion for 22 minutes after an upgrade would save that one field of the tombstone, and break programs that delete tables.
+
+**Tests.** `RestoredTableResendTest.appliesNoRetryToATableThatIsRecreatedAfterItsTombstoneWasEvicted` now uses two names whose hashes collide, and fails on f33c1e6.
+`appliesNoRetryToATableThatIsRestoredAfterItsTombstoneWasEvicted` replaces the test of the refusal. `UpgradeTest` resends plain writes that 0.3.0 recorded.
+The tests of the deleted mechanisms in `TableDeletionsTest`, `CatalogTest` and `UpgradeTest` are deleted, as is the expected failure that the upgrade step excludes.
+
+**Cost.** A plain write to a name from before the upgrade computes two more digests, carries about 20 more bytes, and takes up to three more ledger lookups. That was not measured.
+Nothing enforces the upgrade step.
