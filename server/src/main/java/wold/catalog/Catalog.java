@@ -20,8 +20,11 @@ public interface Catalog {
     /** Returns the number of the last table deletion that the cached map has. */
     int getDeletionCount();
 
-    /** Returns a time that the wall clocks of two other sites have passed, by their last readings, or 0 without two readings. */
-    long getOtherSitesWallMillis();
+    /** Returns a time that clocks in two sites have passed, by their last readings, or 0 without a reading of another site. */
+    long getMedianWallMillis();
+
+    /** Lowers each shard's date floor that is ahead of both the sites' median clock and the requester's date. */
+    void resetDateFloors(Consumer<MapStatus> callback);
 
     /** Returns the cached map's version. Every later call of a getter sees that version or a newer one. */
     long getVersion();

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -76,8 +77,16 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public long getOtherSitesWallMillis() {
-        return siteClocks.getOtherSitesWallMillis();
+    public long getMedianWallMillis() {
+        return siteClocks.getMedianWallMillis();
+    }
+
+    @Override
+    public void resetDateFloors(Consumer<MapStatus> callback) {
+        long signedSeconds = Objects.requireNonNull(requester).signedSeconds();
+        new ShardBroadcast(
+                        context, (shard, onResult) -> database.resetDateFloor(signedSeconds, shard, onResult), callback)
+                .startRequests();
     }
 
     @Override

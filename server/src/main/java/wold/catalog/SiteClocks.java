@@ -3,138 +3,94 @@ package wold.catalog;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import wold.metadata.ControlContext;
-import wold.metadata.ControlMessage.WallTime;
-import wold.metadata.ControlMessage.WallTimeRequest;
 import wold.routing.NodeEntry;
-import wold.routing.Topology;
 import wold.runtime.PeerStatus;
 import wold.runtime.PeerStatus.WallReading;
 
-/** One loop's readings of a wall clock in each site. It polls the other sites only while a table has item expiry. */
+/** One loop's view of the wall clocks of all sites, from the readings in the failure detector's probes. */
 public final class SiteClocks {
-    private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
+    private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
     private static final long MAX_READING_AGE_NANOS = SECONDS.toNanos(5);
-    private static final int POLLED_NODES_PER_SITE = 2;
-
-    private record Reading(long wallMillis, long requestNanos) {}
 
     private final ControlContext context;
-    private final Map<String, Reading> readingBySite = new TreeMap<>();
     private final PeerStatus peers;
-
-    private long nextPollNanos;
-    /** From this node's monotonic clock to the newest readings of both other sites, however old. */
+    private long refreshNanos;
+    /** From this node's monotonic clock to the median wall clock. */
     private OptionalLong medianOffsetMillis = OptionalLong.empty();
 
     public SiteClocks(ControlContext context, PeerStatus peers) {
-        this.peers = peers;
         this.context = context;
-        nextPollNanos = context.getNanos();
+        this.peers = peers;
     }
 
-    public void tick() {
+    /** See {@link Catalog#getMedianWallMillis}. */
+    long getMedianWallMillis() {
         long nowNanos = context.getNanos();
-        if (nowNanos - nextPollNanos < 0) {
-            return;
+        if (medianOffsetMillis.isEmpty() || nowNanos - refreshNanos >= REFRESH_INTERVAL_NANOS) {
+            refreshNanos = nowNanos;
+            medianOffsetMillis = computeMedianOffsetMillis(groupReadingsBySite().values());
         }
-        nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-        medianOffsetMillis = computeOffsetMillis();
-        if (context.self().gatewayOnly()
-                || context.getMap().tables().values().stream().allMatch(table -> table.timeToLiveAttribute() == null)) {
-            return;
-        }
-        Topology topology = context.getTopology();
-        for (String site : topology.getSites()) {
-            if (!site.equals(context.self().site())) {
-                for (int nodeId : topology.selectCounterparts(context.self(), site, POLLED_NODES_PER_SITE)) {
-                    context.sendMessage(
-                            nodeId, new WallTimeRequest(context.loop().loopIndex(), nowNanos));
-                }
-            }
-        }
+        return medianOffsetMillis.isEmpty() ? 0 : nowNanos / 1_000_000 + medianOffsetMillis.getAsLong();
     }
 
-    private OptionalLong computeOffsetMillis() {
+    /** Returns the lower median, in epoch seconds, of each site that has recent readings, without extrapolation. */
+    long[] listWallSeconds() {
+        long nowNanos = context.getNanos();
+        return groupReadingsBySite().values().stream()
+                .map(readings -> readings.stream()
+                        .filter(reading -> Math.abs(nowNanos - reading.arrivalNanos()) <= MAX_READING_AGE_NANOS)
+                        .mapToLong(reading -> (reading.arrivalNanos() / 1_000_000 + reading.offsetMillis()) / 1000)
+                        .sorted()
+                        .toArray())
+                .filter(seconds -> seconds.length > 0)
+                .mapToLong(seconds -> seconds[(seconds.length - 1) / 2])
+                .toArray();
+    }
+
+    /** Omits a node that fell silent before the rest of its site. The last readings of a silent site remain. */
+    private Map<String, List<WallReading>> groupReadingsBySite() {
+        long nowNanos = context.getNanos();
+        var ownReading = new WallReading(
+                context.self().id(), nowNanos, context.loop().clock().getWallMillis() - nowNanos / 1_000_000);
         Map<String, List<WallReading>> readingsBySite = new TreeMap<>();
+        readingsBySite.put(context.self().site(), new ArrayList<>(List.of(ownReading)));
         for (WallReading reading : peers.getWallReadings()) {
             NodeEntry node = context.getTopology().getNode(reading.nodeId());
-            if (node != null && !node.getSite().equals(context.self().site())) {
+            if (node != null) {
                 readingsBySite
                         .computeIfAbsent(node.getSite(), _ -> new ArrayList<>())
                         .add(reading);
             }
         }
-
-        List<long[]> offsetsBySite = readingsBySite.values().stream()
-                .map(SiteClocks::listOffsetsMillis)
-                .toList();
-        return offsetsBySite.size() < 2
-                ? OptionalLong.empty()
-                : OptionalLong.of(computeMedianOffsetMillis(offsetsBySite.getFirst(), offsetsBySite.getLast()));
-    }
-
-    private static long findNewestArrivalNanos(List<WallReading> readings) {
-        return readings.stream().mapToLong(WallReading::arrivalNanos).max().orElseThrow();
-    }
-
-    /** Returns the ascending offsets of the readings that are about as new as the newest one. */
-    private static long[] listOffsetsMillis(List<WallReading> readings) {
-        long newestNanos = findNewestArrivalNanos(readings);
-        return readings.stream()
-                .filter(reading -> newestNanos - reading.arrivalNanos() <= MAX_READING_AGE_NANOS)
-                .mapToLong(WallReading::offsetMillis)
-                .sorted()
-                .toArray();
-    }
-
-    /** Returns the lower median of two ascending arrays that have equal total weights, so that neither alone can raise it. */
-    private static long computeMedianOffsetMillis(long[] firstOffsets, long[] secondOffsets) {
-        int firstCount = 0;
-        int secondCount = 0;
-        long medianMillis = 0;
-        while (firstCount * secondOffsets.length + secondCount * firstOffsets.length
-                < firstOffsets.length * secondOffsets.length) {
-            medianMillis = firstOffsets[firstCount] <= secondOffsets[secondCount]
-                    ? firstOffsets[firstCount++]
-                    : secondOffsets[secondCount++];
+        for (List<WallReading> readings : readingsBySite.values()) {
+            long newestNanos =
+                    readings.stream().mapToLong(WallReading::arrivalNanos).max().orElseThrow();
+            readings.removeIf(reading -> newestNanos - reading.arrivalNanos() > MAX_READING_AGE_NANOS);
         }
-        return medianMillis;
+        return readingsBySite;
     }
 
-    /** See {@link Catalog#getOtherSitesWallMillis}. */
-    long getOtherSitesWallMillis() {
-        return medianOffsetMillis.isEmpty() ? 0 : context.getNanos() / 1_000_000 + medianOffsetMillis.getAsLong();
-    }
-
-    public void handleRequest(int senderId, WallTimeRequest request) {
-        context.sendToAddress(
-                senderId,
-                request.loopIndex(),
-                new WallTime(context.loop().clock().getWallMillis(), request.requestNanos()));
-    }
-
-    public void handleWallTime(int senderId, WallTime time) {
-        NodeEntry sender = context.getTopology().getNode(senderId);
-        if (sender != null && !sender.getSite().equals(context.self().site())) {
-            readingBySite.put(sender.getSite(), new Reading(time.wallMillis(), time.requestNanos()));
+    /** Returns the lower median of at least two sites that have equal total weights, so that no site alone can raise it. */
+    private static OptionalLong computeMedianOffsetMillis(Collection<List<WallReading>> sites) {
+        if (sites.size() < 2) {
+            return OptionalLong.empty();
         }
-    }
-
-    /** Returns epoch seconds from this node and from each other site that has answered recently, without extrapolation. */
-    long[] listWallSeconds() {
-        long nowNanos = context.getNanos();
-        return LongStream.concat(
-                        LongStream.of(context.loop().clock().getWallMillis()),
-                        readingBySite.values().stream()
-                                .filter(reading -> Math.abs(nowNanos - reading.requestNanos()) <= MAX_READING_AGE_NANOS)
-                                .mapToLong(Reading::wallMillis))
-                .map(millis -> millis / 1000)
-                .toArray();
+        long siteWeight = sites.stream().mapToLong(List::size).reduce(1, Math::multiplyExact);
+        var weightByOffset = new TreeMap<Long, Long>();
+        for (List<WallReading> readings : sites) {
+            readings.forEach(
+                    reading -> weightByOffset.merge(reading.offsetMillis(), siteWeight / readings.size(), Long::sum));
+        }
+        long remainingWeight = Math.ceilDiv(siteWeight * sites.size(), 2);
+        while (weightByOffset.firstEntry().getValue() < remainingWeight) {
+            remainingWeight -= weightByOffset.pollFirstEntry().getValue();
+        }
+        return OptionalLong.of(weightByOffset.firstKey());
     }
 }

@@ -55,6 +55,11 @@ public record RecordOrigin(long word) {
         return (word & UNSIGNED_FLAG) != 0;
     }
 
+    /** Returns the latest date up to {@code maxSeconds} that has the stored bits. */
+    long getSignedSeconds(long maxSeconds) {
+        return maxSeconds - ((maxSeconds - word) & ((1 << DATE_BITS) - 1));
+    }
+
     /** Returns whether {@code signedSeconds} may follow the record's own signature by less than {@code windowMillis}. */
     public boolean mayBeWithinWindow(long signedSeconds, long windowMillis) {
         long elapsedSeconds = (signedSeconds - word) << (Long.SIZE - DATE_BITS) >> (Long.SIZE - DATE_BITS);

@@ -21,8 +21,6 @@ public sealed interface ControlMessage {
     int COLLECTED_HEARTBEATS = 86;
     int LOOP_HEALTH = 87;
     int REPLACEMENT_TIMERS = 88;
-    int WALL_TIME_REQUEST = 89;
-    int WALL_TIME = 90;
 
     int getType();
 
@@ -40,8 +38,6 @@ public sealed interface ControlMessage {
             case LOOP_HEALTH -> new LoopHealth(reader.readVarint(), Health.readFrom(reader));
             case REPLACEMENT_TIMERS -> ReplacementTimers.readFrom(reader);
             case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
-            case WALL_TIME_REQUEST -> new WallTimeRequest(reader.readVarint(), reader.readLong());
-            case WALL_TIME -> new WallTime(reader.readLong(), reader.readLong());
             default -> throw new DecodingException("unknown control message type=" + type);
         };
     }
@@ -175,31 +171,6 @@ public sealed interface ControlMessage {
             writer.writeVarint(elapsedNanosByNodeId.size());
             elapsedNanosByNodeId.forEach(
                     (nodeId, elapsedNanos) -> writer.writeVarint(nodeId).writeVarint(elapsedNanos));
-        }
-    }
-
-    /** Requests a {@link WallTime} for the sender's loop. {@code requestNanos} is the sender's monotonic time. */
-    record WallTimeRequest(int loopIndex, long requestNanos) implements ControlMessage {
-        @Override
-        public int getType() {
-            return WALL_TIME_REQUEST;
-        }
-
-        @Override
-        public void writeTo(ByteWriter writer) {
-            writer.writeVarint(loopIndex).writeLong(requestNanos);
-        }
-    }
-
-    record WallTime(long wallMillis, long requestNanos) implements ControlMessage {
-        @Override
-        public int getType() {
-            return WALL_TIME;
-        }
-
-        @Override
-        public void writeTo(ByteWriter writer) {
-            writer.writeLong(wallMillis).writeLong(requestNanos);
         }
     }
 

@@ -168,7 +168,6 @@ public final class PlacementHost implements MessageHandler, Membership {
         collaborators.router().tick();
         health.tick(isQueueing, isRefusing, lagNanos, admittedPercent);
         context.timers().tick();
-        siteClocks.tick();
         expiry.tick();
     }
 
@@ -179,14 +178,9 @@ public final class PlacementHost implements MessageHandler, Membership {
         }
         ControlMessage message = ControlMessage.readFrom(type, body);
         if (gossip == null || join == null) {
-            if (message instanceof ControlMessage.WallTime time) {
-                siteClocks.handleWallTime(senderId, time);
-            }
             return;
         }
         switch (message) {
-            case ControlMessage.WallTimeRequest request -> siteClocks.handleRequest(senderId, request);
-            case ControlMessage.WallTime time -> siteClocks.handleWallTime(senderId, time);
             case ControlMessage.MapVersion version -> gossip.handleVersion(senderId, version);
             case ControlMessage.EncodedMap map -> gossip.handleMap(map);
             case ControlMessage.Join request -> join.handleJoin(request.member());

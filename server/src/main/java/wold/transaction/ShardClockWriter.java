@@ -57,6 +57,7 @@ final class ShardClockWriter {
         if ((leader.ledger.getRecordCount() == 0 && !isMetadataGroup) || mustSaveLogSpace()) {
             return;
         }
+        leader.dateLimit.appendAwaitedLimit();
         long clusterMillis = services.clusterClock.getMillis();
         long clockMillis = leader.getClockMillis();
         if (clusterMillis - clockMillis > loggedOffsetMillis + MAX_OFFSET_ERROR_MILLIS) {

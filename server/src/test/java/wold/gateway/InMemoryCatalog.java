@@ -50,7 +50,12 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public long getOtherSitesWallMillis() {
+    public void resetDateFloors(Consumer<MapStatus> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getMedianWallMillis() {
         return 0;
     }
 

@@ -140,6 +140,11 @@ public class InMemoryDatabase implements Database {
     }
 
     @Override
+    public void resetDateFloor(long signedSeconds, int shard, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void fenceMap(long minMapVersion, int shard, Consumer<Result> callback) {
         throw new UnsupportedOperationException();
     }

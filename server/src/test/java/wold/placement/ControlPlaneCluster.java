@@ -304,6 +304,16 @@ final class ControlPlaneCluster implements Clock {
         public void registerPeer(int nodeId, String address) {}
 
         @Override
+        public List<WallReading> getWallReadings() {
+            long offsetMillis = getWallMillis() - getNanos() / 1_000_000;
+            return runningNodes.keySet().stream()
+                    .filter(nodeId -> nodeId != self.id())
+                    .map(nodeId -> new WallReading(
+                            nodeId, getNanos(), offsetMillis + wallOffsetMillisByNodeId.getOrDefault(nodeId, 0L)))
+                    .toList();
+        }
+
+        @Override
         public boolean isSuspected(int nodeId) {
             return !runningNodes.containsKey(nodeId);
         }

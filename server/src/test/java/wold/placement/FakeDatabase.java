@@ -100,6 +100,11 @@ final class FakeDatabase implements Database {
     }
 
     @Override
+    public void resetDateFloor(long signedSeconds, int shard, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void fenceMap(long minMapVersion, int shard, Consumer<Result> callback) {
         broadcastRequestCount++;
         answerLater(callback, () -> new Result.Committed());

@@ -27,6 +27,7 @@ import wold.runtime.Row;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
+import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
@@ -41,6 +42,9 @@ public final class RecordingClient {
 
     public final List<Event> events = new ArrayList<>();
     public final ItemModel model = new ItemModel();
+
+    /** Whether requests carry the date of a correct clock, as those of HTTP clients do. */
+    public boolean signsRequests;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -208,19 +212,25 @@ public final class RecordingClient {
             Recorder recorder) {
         long startNanos = scheduler.getNanos();
         scheduler.printTrace(() -> "client " + loop + " starts " + operationName + " " + subject);
-        loop.startCall(answer -> call.accept(loop.getDatabase(), answer), (Result) new Result.Unknown(), result -> {
-            String resultName = result instanceof Result.Refused(var cause, var refusal)
-                    ? (refusal == null ? cause : refusal).name()
-                    : result.getClass().getSimpleName();
-            scheduler.recordEvent("result." + operationName + "." + resultName, subject);
-            recorder.recordResult(startNanos, result);
-            callback.accept(result);
-            if (result instanceof Result.Committed || result instanceof Result.Written) {
-                loop.process.reachFaultPoint("client.committed");
-            } else if (result instanceof Result.Cancelled) {
-                loop.process.reachFaultPoint("client.cancelled");
-            }
-        });
+        ResendContext context = signsRequests
+                ? new ResendContext(SimulatedProcess.WALL_EPOCH_MILLIS / 1000 + startNanos / Scheduler.SECOND)
+                : ResendContext.UNSIGNED;
+        loop.startCall(
+                answer -> call.accept(loop.getDatabase().bindResendContext(context), answer),
+                (Result) new Result.Unknown(),
+                result -> {
+                    String resultName = result instanceof Result.Refused(var cause, var refusal)
+                            ? (refusal == null ? cause : refusal).name()
+                            : result.getClass().getSimpleName();
+                    scheduler.recordEvent("result." + operationName + "." + resultName, subject);
+                    recorder.recordResult(startNanos, result);
+                    callback.accept(result);
+                    if (result instanceof Result.Committed || result instanceof Result.Written) {
+                        loop.process.reachFaultPoint("client.committed");
+                    } else if (result instanceof Result.Cancelled) {
+                        loop.process.reachFaultPoint("client.cancelled");
+                    }
+                });
     }
 
     /**

@@ -4,6 +4,7 @@ import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
 import java.io.PrintStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,10 @@ final class SeedRunner {
         simulation.auditCluster();
         httpWorkloads.forEach(HttpWorkload::auditTable);
         if (cluster.settings.hasShortTokenWindow() && scheduler.drawChance(0.2)) {
+            // A signed record stays until the wall clocks have passed its date, which can come from a clock that
+            // jumped.
+            cluster.machines.forEach(
+                    machine -> machine.wallOffsetMillis += Duration.ofDays(1).toMillis());
             scheduler.runUntil(
                     LIVENESS_TIMEOUT_NANOS,
                     () -> simulation.inspector.sumStatistic(TransactionStatistics::ledgerEntryCount) == 0,

@@ -19,7 +19,7 @@ import wold.transaction.client.Database;
 
 /** The operations of the API for authenticated requests, independent of HTTP. One loop uses an instance. */
 public final class Api {
-    /** A record outlasts the last resend's departure by 670 s, and the client's clock may be 300 s ahead. */
+    /** The skew that a signature may have, and a minute for the error of the sites' median clock. */
     static final long MAX_WRITE_AGE_SECONDS = 360;
 
     private final ApiContext context;
@@ -83,7 +83,7 @@ public final class Api {
             request.sendResponse(ApiError.ACCESS_DENIED.toResponse(
                     "The access key %s is not authorized to perform %s, which needs %s rights"
                             .formatted(accessKey.id(), operation.name(), operation.access().requiredRights)));
-        } else if (operation.access().changesState() && mayOutliveRecord(request)) {
+        } else if (operation.access() == ApiOperation.Access.ADMINISTER && mayOutliveRecord(request)) {
             request.sendResponse(Failures.LAGGING_CLOCK);
         } else {
             Response syntaxError = request instanceof AuditedRequest ? AuditedRequest.findSyntaxError(request) : null;
@@ -95,11 +95,11 @@ public final class Api {
         }
     }
 
-    /** Returns whether the request may be a resend whose record, in the ledger or the map, is discarded. Only a lagging node accepts its signature. */
+    /** Returns whether the request may be a resend whose record in the cluster map is discarded. Only a lagging node accepts its signature. */
     private boolean mayOutliveRecord(ApiRequest request) {
         long signedSeconds = request.getResendContext().signedSeconds();
         return signedSeconds >= 0
-                && context.catalog().getOtherSitesWallMillis() / 1000 - signedSeconds > MAX_WRITE_AGE_SECONDS;
+                && context.catalog().getMedianWallMillis() / 1000 - signedSeconds > MAX_WRITE_AGE_SECONDS;
     }
 
     /** Returns whether the audit log records the requests for {@code target}. */

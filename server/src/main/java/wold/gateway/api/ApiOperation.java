@@ -3,6 +3,7 @@ package wold.gateway.api;
 import java.util.List;
 import java.util.function.Function;
 import wold.gateway.api.admin.AccessKeyRequests;
+import wold.gateway.api.admin.ResetDateFloorRequest;
 import wold.gateway.api.item.BatchGetRequest;
 import wold.gateway.api.item.BatchWriteRequest;
 import wold.gateway.api.item.GetRequests;
@@ -41,10 +42,6 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
 
         Access(String requiredRights) {
             this.requiredRights = requiredRights;
-        }
-
-        boolean changesState() {
-            return this == WRITE_ITEMS || this == ADMINISTER;
         }
 
         boolean isGrantedTo(AccessKey key) {
@@ -86,6 +83,7 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 new ApiOperation("PurgeTable", Access.ADMINISTER, DeletedTableRequests::preparePurge),
                 new ApiOperation("UpdateTimeToLive", Access.ADMINISTER, TimeToLiveRequests::prepareUpdate),
                 new ApiOperation("PublishTables", Access.ADMINISTER, PublishTablesRequest::new),
+                new ApiOperation("ResetDateFloor", Access.ADMINISTER, ResetDateFloorRequest::new),
                 new ApiOperation("CreateAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareCreate),
                 new ApiOperation("ListAccessKeys", Access.LIST_KEYS, AccessKeyRequests::prepareList),
                 new ApiOperation("DeleteAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareDelete));

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import wold.gateway.http.Response;
+import wold.ledger.DateFloor;
 import wold.load.Refusal;
 import wold.metadata.MapStatus;
 import wold.runtime.Invariants;
@@ -42,7 +43,13 @@ public final class Failures {
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "it may have waited too long in a paused or starting node");
     static final Response LAGGING_CLOCK =
             ApiError.UNAVAILABLE.toResponse(NOT_STARTED + "this node's wall clock lags, and X-Amz-Date is over "
-                    + Api.MAX_WRITE_AGE_SECONDS + " s behind the other sites' clocks");
+                    + Api.MAX_WRITE_AGE_SECONDS + " s behind the sites' median clock");
+    private static final Response DATE_BELOW_FLOOR = ApiError.UNAVAILABLE.toResponse(
+            NOT_STARTED
+                    + "X-Amz-Date is below the shard's date floor, so the record of an earlier attempt may have been discarded. Correct the clocks. If they are correct, run `wold cluster reset-date-floor`");
+    private static final Response DATE_AHEAD = ApiError.UNAVAILABLE.toResponse(
+            NOT_STARTED + "X-Amz-Date is over " + (DateFloor.MAX_DATE_LEAD_SECONDS - DateFloor.LIMIT_LAG_SECONDS)
+                    + " s ahead of the sites' median clock. Correct the clocks");
     private static final Response IN_PROGRESS = ApiError.TRANSACTION_IN_PROGRESS.toResponse(
             "The transaction with the given request token is already in progress. Send the same token again");
     private static final Response MAYBE_REVERTED = ApiError.INTERNAL.toResponse(
@@ -72,6 +79,8 @@ public final class Failures {
                     case NO_MAJORITY -> NO_MAJORITY;
                     case TIMEOUT -> TIMEOUT;
                     case STALE, OLD_MAP -> STALE;
+                    case DATE_BELOW_FLOOR -> DATE_BELOW_FLOOR;
+                    case DATE_AHEAD -> DATE_AHEAD;
                     case MAYBE_REVERTED -> MAYBE_REVERTED;
                     case TABLE_DELETED -> TABLE_DELETED;
                     case TOO_LARGE -> ApiError.VALIDATION.toResponse(RequestMemory.TRANSACTION_TOO_LARGE);

@@ -86,6 +86,9 @@ public interface Database {
     /** Revokes a token that has no outcome. Answers Revoked, the earlier Committed or Cancelled, or InProgress. */
     void cancelTransaction(Digest token, Consumer<Result> callback);
 
+    /** Lowers the date floor of one shard if it is ahead of the clocks. Idempotent. */
+    void resetDateFloor(long signedSeconds, int shard, Consumer<Result> callback);
+
     /** Makes one shard start no request with a lower map version. Answers Committed or Unknown. Idempotent. */
     void fenceMap(long minMapVersion, int shard, Consumer<Result> callback);
 

@@ -473,7 +473,8 @@ public final class RequestRouter {
                     Request.Write _,
                     Request.DropTable _,
                     Request.SetTableHidden _,
-                    Request.FenceMap _ -> true;
+                    Request.FenceMap _,
+                    Request.ResetDateFloor _ -> true;
             case Request.Describe _,
                     Request.Read _,
                     Request.EstimateSize _,

@@ -151,6 +151,11 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
+    public void resetDateFloor(long signedSeconds, int shard, Consumer<Result> callback) {
+        sendRequest(shard, new Request.ResetDateFloor(signedSeconds), callback);
+    }
+
+    @Override
     public void fenceMap(long minMapVersion, int shard, Consumer<Result> callback) {
         sendRequest(shard, new Request.FenceMap(minMapVersion), callback);
     }

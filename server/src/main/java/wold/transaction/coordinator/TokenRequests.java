@@ -136,6 +136,9 @@ public final class TokenRequests {
     /** Appends a new record even if the ledger has {@code result}, because the old record may be about to expire. */
     private void recordCancellation(
             ShardLeader leader, Caller caller, Digest token, Digest payload, Result result, ResendContext context) {
+        if (leader.dateLimit.refuseDate(caller, context.signedSeconds())) {
+            return;
+        }
         Result refusal = services.admission.findRefusal(caller, leader.lacksSpace(List.of()));
         if (refusal != null) {
             leader.sendReply(caller, refusal);
@@ -212,6 +215,9 @@ public final class TokenRequests {
                 leader.lacksSpace(submit.operations()) || services.admission.hasFullParticipant(submit.operations()));
         if (refusal != null) {
             leader.sendReply(caller, refusal);
+            return;
+        }
+        if (leader.dateLimit.refuseDate(caller, submit.resendContext().signedSeconds())) {
             return;
         }
         OperationList operations = OperationList.encodeOperations(submit.operations(), services.scratch);

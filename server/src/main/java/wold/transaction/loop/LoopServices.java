@@ -1,6 +1,7 @@
 package wold.transaction.loop;
 
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import wold.codec.ByteWriter;
 import wold.ledger.LedgerPagePool;
 import wold.load.AdmissionPolicy;
@@ -49,6 +50,9 @@ public final class LoopServices {
     public TransactionSettings settings;
 
     public IntConsumer priorityPath = _ -> {};
+
+    /** The sites' median wall time, or 0 while it is unknown. */
+    public LongSupplier medianWallMillis = () -> 0;
 
     public boolean hasRelays;
     /** Receives the sums of prefetching reads, which keeps the compiler from removing them. */

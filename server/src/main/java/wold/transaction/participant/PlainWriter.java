@@ -229,7 +229,11 @@ public final class PlainWriter {
             leader.sendReply(caller, refusal);
         }
         // A fence can arrive while the write waits for admission or for its item.
-        return refusal == null && !leader.refuseOldMap(caller);
+        return refusal == null
+                && !leader.refuseOldMap(caller)
+                && (write.requestId() == null
+                        || !leader.dateLimit.refuseDate(
+                                caller, write.resendContext().signedSeconds()));
     }
 
     private @Nullable Result findRefusal(ShardLeader leader, Caller caller, Request.Write write) {

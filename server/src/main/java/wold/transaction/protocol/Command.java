@@ -42,6 +42,9 @@ public sealed interface Command {
     /** Cluster time is at least the shard's clock plus {@code offsetMillis}. */
     record SetClockOffset(long offsetMillis) implements Command {}
 
+    /** See {@link wold.ledger.DateFloor#getLimitSeconds}. */
+    record SetDateLimit(long limitSeconds) implements Command {}
+
     record DropTable(int tableId) implements Command {}
 
     /** A hidden table keeps its rows, but is rejected like a dropped one. The entry with the highest {@code mapVersion} decides. */

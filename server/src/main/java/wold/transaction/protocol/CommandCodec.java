@@ -25,7 +25,8 @@ public final class CommandCodec {
         SET_CLOCK_OFFSET,
         SET_SNAPSHOT,
         FENCE_MAP,
-        SET_TABLE_HIDDEN
+        SET_TABLE_HIDDEN,
+        SET_DATE_LIMIT
     }
 
     private static final Type[] TYPES = Type.values();
@@ -84,6 +85,8 @@ public final class CommandCodec {
             case Command.SetClockOffset offset ->
                 writeType(writer, Type.SET_CLOCK_OFFSET).writeVarint(offset.offsetMillis());
             case Command.SetTableHidden change -> writeSetTableHidden(writeType(writer, Type.SET_TABLE_HIDDEN), change);
+            case Command.SetDateLimit limit ->
+                writeType(writer, Type.SET_DATE_LIMIT).writeVarint(limit.limitSeconds());
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Command.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Command.SetSnapshot snapshot -> snapshot.state().writeTo(writeType(writer, Type.SET_SNAPSHOT));

@@ -42,6 +42,8 @@ public sealed interface Request {
     /** Makes the shard refuse every request that a cluster map before {@code minMapVersion} has authorized. */
     record FenceMap(long minMapVersion) implements Request {}
 
+    record ResetDateFloor(long signedSeconds) implements Request {}
+
     /** Answered with TableSize. Each sample can take a disk read. */
     record EstimateSize(int tableId, int sampleCount) implements Request {}
 

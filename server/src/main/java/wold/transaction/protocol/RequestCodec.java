@@ -25,7 +25,8 @@ final class RequestCodec {
         READ_SHARDS,
         COLLECT_FINAL_VOTE,
         INSPECT,
-        ESTIMATE_SIZE
+        ESTIMATE_SIZE,
+        RESET_DATE_FLOOR
     }
 
     private static final Type[] TYPES = Type.values();
@@ -70,6 +71,8 @@ final class RequestCodec {
                 writeType(writer, Type.ESTIMATE_SIZE)
                         .writeVarint(estimate.tableId())
                         .writeVarint(estimate.sampleCount());
+            case Request.ResetDateFloor reset ->
+                writeType(writer, Type.RESET_DATE_FLOOR).writeLong(reset.signedSeconds());
             case Request.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Request.Read read -> writeSelection(writeType(writer, Type.READ), read.selection());
             case Request.Collect collect -> {
@@ -117,6 +120,7 @@ final class RequestCodec {
                 new Request.SetTableHidden(reader.readVarint(), reader.readBoolean(), reader.readVarlong());
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case ESTIMATE_SIZE -> new Request.EstimateSize(reader.readVarint(), reader.readVarint());
+            case RESET_DATE_FLOOR -> new Request.ResetDateFloor(reader.readLong());
             case FENCE_MAP -> new Request.FenceMap(reader.readVarlong());
             case READ -> new Request.Read(readSelection(reader));
             case COLLECT ->

@@ -141,6 +141,10 @@ public sealed interface Result {
         TOO_LARGE,
         /** The request is too old for the ledger to prove that it has not applied. */
         STALE,
+        /** The request is dated so early that its record may have been discarded. */
+        DATE_BELOW_FLOOR,
+        /** The request is dated too far ahead of the sites' median clock. */
+        DATE_AHEAD,
         /** The write has applied, and a restore may have reverted it. */
         MAYBE_REVERTED,
         /** Between nodes only: the cluster map that authorized the request is older than the shard's fence. */

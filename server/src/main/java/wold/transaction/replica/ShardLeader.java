@@ -33,6 +33,7 @@ public final class ShardLeader extends LeaderLog {
     public final ShardStore store;
     public final TokenLedger ledger;
     public final LeaderSnapshot snapshot;
+    public final DateLimitWriter dateLimit;
     /** The attempts whose End is not yet appended. */
     public final SweepList<Attempt> attempts = new SweepList<>();
     /** The votes that are not yet dropped, and the votes and plain writes whose items the store lacks. */
@@ -72,6 +73,7 @@ public final class ShardLeader extends LeaderLog {
         this.scheduleSweep = scheduleSweep;
         store = state.getStore();
         ledger = state.getLedger();
+        dateLimit = new DateLimitWriter(this, services, ledger.getDateFloor());
         snapshot = new LeaderSnapshot(this, services, state.getSnapshot());
         state.getFenceTermsByShard()
                 .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));

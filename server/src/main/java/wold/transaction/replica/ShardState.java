@@ -195,6 +195,7 @@ public final class ShardState {
                     hiddenTables.applyCommand(change);
                 }
             }
+            case SET_DATE_LIMIT -> ledger.setDateLimitSeconds(command.readVarlong());
             case DROP_TABLE -> dropTable(command.readVarint());
             case FENCE_MAP -> minMapVersion = Math.max(minMapVersion, command.readVarlong());
             case SET_SNAPSHOT -> snapshot.applyState(command);

@@ -53,6 +53,7 @@ class CodecTest {
             createCall(new Request.DropTable(4)),
             createCall(new Request.SetTableHidden(4, true, 1L << 40)),
             createCall(new Request.FenceMap(1L << 40)),
+            createCall(new Request.ResetDateFloor(1L << 33)),
             createCall(new Request.Read(KEYS)),
             createCall(new Request.Collect(8, RANGE, true, 4096)),
             createCall(new Request.Inspect(ATTEMPT, Request.Inspect.Awaited.OUTCOME)),
@@ -188,6 +189,7 @@ class CodecTest {
                 new Command.SetClockOffset(1L << 36),
                 new Command.SetSnapshot(new SnapshotState(TOKEN, 7, SnapshotState.Phase.CUT, 8, 9)),
                 new Command.FenceMap(1L << 40),
+                new Command.SetDateLimit(1L << 33),
                 new Command.SetTableHidden(6, true, 1L << 40),
                 new Command.DropTable(6));
         for (Command command : commands) {
@@ -214,6 +216,7 @@ class CodecTest {
             case SET_CLOCK_OFFSET -> new Command.SetClockOffset(reader.readVarlong());
             case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
             case SET_SNAPSHOT -> new Command.SetSnapshot(SnapshotState.readFrom(reader));
+            case SET_DATE_LIMIT -> new Command.SetDateLimit(reader.readVarlong());
             case FENCE_MAP -> new Command.FenceMap(reader.readVarlong());
             case SET_TABLE_HIDDEN -> CommandCodec.readSetTableHidden(reader);
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());

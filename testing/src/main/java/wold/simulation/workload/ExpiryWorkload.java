@@ -112,7 +112,11 @@ final class ExpiryWorkload implements HttpWorkload {
         String body = "{'TableName':'%s','Item':{%s,'expiry':{'N':'%d'}}}"
                 .formatted(TABLE_NAME, SimulatedHttpClient.formatKey(name), expirySeconds);
         client.repeatCall("PutItem", body, reply -> {
-            SimulatedHttpClient.checkSuccess(reply, body);
+            // A retry after a short token window is refused with its outcome.
+            if (!cluster.settings.hasShortTokenWindow()
+                    || !reply.body().path("Outcome").asString("").equals("COMMITTED")) {
+                SimulatedHttpClient.checkSuccess(reply, body);
+            }
             expirySecondsByConfirmedName.put(name, effectiveSeconds);
             scheduler.scheduleTask(scheduler.random.nextLong(400 * MILLISECOND), this::putNextItem);
         });

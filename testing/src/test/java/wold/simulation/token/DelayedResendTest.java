@@ -9,11 +9,11 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.gateway.http.HttpSettings;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.Scenario;
@@ -44,6 +44,16 @@ class DelayedResendTest {
     private final Scenario scenario = new Scenario();
     private final SimulatedApi api = new SimulatedApi(scenario.cluster);
     private long startNanos;
+
+    @BeforeEach
+    void setWallClocks() {
+        shiftAllClocks(START_SECONDS - SimulatedProcess.WALL_EPOCH_MILLIS / 1000);
+    }
+
+    private void shiftAllClocks(long seconds) {
+        scenario.cluster.machines.forEach(machine -> machine.wallOffsetMillis += seconds * 1000);
+        scenario.scheduler.runFor(2 * SECOND);
+    }
 
     @Test
     void appliesOnceIfBodyTakesTheWholeTransferTimeout() {
@@ -82,52 +92,91 @@ class DelayedResendTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L34: a lagging node beside a lagging site takes the third site's clocks for wrong ones",
-            withExceptions = AssertionError.class)
     void appliesOnceIfANodeAndAnotherSiteLag() {
         scenario.cluster.listSite(Scenario.SITE_B).forEach(machine -> machine.wallOffsetMillis -= 702_000);
         assertAppliedOnceAtLaggingNode(SITE_A, false);
     }
 
     @Test
-    void readsTheClockOfASiteThatFailedDuringAPause() {
-        assertReadsClocksAfterSiteFailure(machine -> machine.getProcess().pauseFor(20 * SECOND));
+    void appliesOnceIfAllNodesLag() {
+        assertAppliedOnceAtLaggingNode(SITE_A, false, gateway -> {
+            gateway.wallOffsetMillis += 702_000;
+            shiftAllClocks(-702);
+        });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L34: the reading of a site that has been silent since a suspension lags by its duration",
-            withExceptions = AssertionError.class)
-    void readsTheClockOfASiteThatFailedDuringASuspension() {
-        assertReadsClocksAfterSiteFailure(machine -> machine.getProcess().suspendFor(20 * SECOND));
+    void appliesOnceIfASiteFailedDuringAPause() {
+        assertAppliedOnceAfterSiteFailure(machine -> machine.getProcess().pauseFor(20 * SECOND));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L34: a node that has started during a site outage has no reading of that site",
-            withExceptions = AssertionError.class)
-    void readsTheClockOfASiteThatFailedDuringARestart() {
-        assertReadsClocksAfterSiteFailure(machine -> machine.killProcess(20 * SECOND));
+    void appliesOnceIfASiteFailedDuringARestart() {
+        assertAppliedOnceAfterSiteFailure(machine -> machine.killProcess(20 * SECOND));
     }
 
-    /** The refusal of old dates has a margin of 10 s. */
-    private void assertReadsClocksAfterSiteFailure(Consumer<SimulatedMachine> fault) {
-        SimulatedMachine machine = scenario.cluster.listSite(SITE_A).getFirst();
-        scenario.scheduler.runFor(5 * SECOND);
-        fault.accept(machine);
-        scenario.scheduler.runFor(2 * SECOND);
-        scenario.cluster.listSite(Scenario.SITE_C).forEach(Scenario::killMachine);
-        scenario.scheduler.runFor(28 * SECOND);
+    private void assertAppliedOnceAfterSiteFailure(Consumer<SimulatedMachine> fault) {
+        assertAppliedOnceAtLaggingNode(SITE_A, false, gateway -> {
+            fault.accept(gateway);
+            scenario.scheduler.runFor(2 * SECOND);
+            scenario.cluster.listSite(Scenario.SITE_C).forEach(Scenario::killMachine);
+            scenario.scheduler.runFor(28 * SECOND);
+        });
+    }
 
-        var catalog = machine.getProcess().loops.getFirst().getNodeLoop().getCatalog();
-        assertThat(catalog.getOtherSitesWallMillis())
-                .isCloseTo(
-                        SimulatedProcess.WALL_EPOCH_MILLIS + scenario.scheduler.getNanos() / MILLISECOND,
-                        within(10_000L));
+    @Test
+    void keepsTheFloorAcrossARestartOfAllNodesAndAResetWithACorrectClock() {
+        assertAppliedOnceAtLaggingNode(SITE_A, false, gateway -> {
+            gateway.wallOffsetMillis += 702_000;
+            shiftAllClocks(-702);
+            api.resendContext = new ResendContext(START_SECONDS + 1_300);
+            api.sendSuccessfulRequest("ResetDateFloor", "{}");
+            scenario.cluster.machines.forEach(machine -> machine.killProcess(SECOND));
+            scenario.scheduler.runFor(20 * SECOND);
+        });
+    }
+
+    @Test
+    void keepsRecordsWhileTheWallClocksHaveNotPassedTheirDates() {
+        sendFirstWrites(0);
+        shiftAllClocks(-1_500);
+        sendWrites(2_000, 599);
+        assertWriteCounts(1);
+    }
+
+    @Test
+    void refusesADateThatWouldRetainLaterRecords() {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        api.resendContext = new ResendContext(START_SECONDS + 700);
+        assertThat(api.sendRequest("TransactWriteItems", TRANSACTION).toString())
+                .contains("over 600 s ahead");
+    }
+
+    @Test
+    void acceptsCurrentDatesAfterAResetAndKeepsItsRecords() {
+        shiftAllClocks(86_400);
+        sendFirstWrites(86_400);
+        sendWrites(1_320, 86_400 + 1_320);
+        shiftAllClocks(-86_400);
+        prepareWrites(1_330, 1_330);
+        api.invocationId = "later";
+        assertThat(api.sendRequest("UpdateItem", UPDATE.formatted("plain")).toString())
+                .contains("reset-date-floor");
+
+        api.sendSuccessfulRequest("ResetDateFloor", "{}");
+
+        sendWrites(1_400, 1_400);
+        assertWriteCounts(2);
+        sendWrites(2_700, 2_700);
+        assertWriteCounts(3);
     }
 
     private void assertAppliedOnceAtLaggingNode(int site, boolean isClientAhead) {
+        assertAppliedOnceAtLaggingNode(site, isClientAhead, _ -> {});
+    }
+
+    private void assertAppliedOnceAtLaggingNode(
+            int site, boolean isClientAhead, Consumer<SimulatedMachine> gatewayFault) {
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
         var client = new SimulatedHttpClient(scenario.cluster);
         SimulatedMachine machine =
@@ -146,12 +195,16 @@ class DelayedResendTest {
                 calls.stream().map(call -> client.encodeRequest(loop, call, 2)).toList();
         scenario.scheduler.runFor(702 * SECOND);
         machine.wallOffsetMillis -= 702_000;
+        gatewayFault.accept(machine);
 
-        List<Reply> replies =
-                List.of(sendBytes(loop, calls.get(0), resends.get(0)), sendBytes(loop, calls.get(1), resends.get(1)));
+        SimulatedLoop currentLoop = machine.getProcess().loops.getFirst();
+        List<Reply> replies = List.of(
+                sendBytes(currentLoop, calls.get(0), resends.get(0)),
+                sendBytes(currentLoop, calls.get(1), resends.get(1)));
 
         assertWriteCounts(1);
         assertThat(replies).map(Reply::status).containsOnly(503);
+        assertThat(replies).allMatch(reply -> reply.body().toString().contains("date floor"));
     }
 
     @Test
@@ -164,7 +217,7 @@ class DelayedResendTest {
             for (SimulatedMachine machine : scenario.cluster.listSite(SITE_A)) {
                 var catalog =
                         machine.getProcess().loops.getFirst().getNodeLoop().getCatalog();
-                assertThat(catalog.getOtherSitesWallMillis()).isLessThan(SimulatedProcess.WALL_EPOCH_MILLIS + 300_000);
+                assertThat(catalog.getMedianWallMillis()).isCloseTo(START_SECONDS * 1000, within(300_000L));
             }
         }
     }

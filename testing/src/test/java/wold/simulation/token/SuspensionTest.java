@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.simulation.ItemModel;
@@ -39,6 +38,7 @@ class SuspensionTest {
     private final Scenario scenario = new Scenario();
     private final Scheduler scheduler = scenario.scheduler;
     private final String key = scenario.createKey(COORDINATOR_SHARD);
+    private long suspensionNanos = SUSPENSION_NANOS;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -107,12 +107,12 @@ class SuspensionTest {
         assertAppliedOnceAfterTwoSuspensions(SUSPENSION_NANOS + 60 * SECOND);
     }
 
+    /** No node's clock shows that the request has waited, and its record is discarded. Only its date remains. */
     @Test
-    @ExpectedToFail(
-            value = "L56: after suspensions of equal length, no clock shows that the request has waited",
-            withExceptions = AssertionError.class)
     void appliesRequestOnceIfBothSuspensionsAreEquallyLong() {
-        assertAppliedOnceAfterTwoSuspensions(SUSPENSION_NANOS - 2 * SECOND);
+        scenario.client.signsRequests = true;
+        suspensionNanos = LONG_SUSPENSION_NANOS;
+        assertAppliedOnceAfterTwoSuspensions(suspensionNanos - 2 * SECOND);
     }
 
     private void assertAppliedOnceAfterTwoSuspensions(long outageNanos) {
@@ -132,7 +132,7 @@ class SuspensionTest {
         Runnable reconnect = scenario.cluster.isolateSite(SITE_C);
         scenario.client.sendWrite(gateway.loops.getFirst(), write, _ -> {});
         scheduler.runFor(5 * MILLISECOND);
-        gateway.suspendFor(SUSPENSION_NANOS);
+        gateway.suspendFor(suspensionNanos);
         reconnect.run();
         scheduler.scheduleTask(SECOND, deliverMessages);
         scenario.cluster
@@ -228,7 +228,7 @@ class SuspensionTest {
     }
 
     private void assertAppliedOnceAfterResume(Write write) {
-        scheduler.runFor(SUSPENSION_NANOS + 10 * SECOND);
+        scheduler.runFor(suspensionNanos + 10 * SECOND);
         scenario.assertApplied(key, write);
         scenario.finishScenario();
     }

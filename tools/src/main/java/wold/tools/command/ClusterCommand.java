@@ -2,6 +2,7 @@ package wold.tools.command;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,7 +21,7 @@ import wold.tools.cluster.MembershipCommands;
 @Command(
         name = "cluster",
         description =
-                "Run a three-site cluster on this machine; found, status, remove-node, recover and rollback also serve a deployed one.",
+                "Run a three-site cluster on this machine; found, status, reset-date-floor, remove-node, recover and rollback also serve a deployed one.",
         subcommands = ClusterStartCommand.class)
 public final class ClusterCommand {
     /** Exit code 2 denotes a usage error. */
@@ -134,6 +135,17 @@ public final class ClusterCommand {
             description = "Give the stopped cluster a new cluster_id, to return to the copies from before an upgrade.")
     void rollBackCluster(@Mixin DirectoryOption directory) {
         System.out.println(new ClusterRollback(new ClusterDirectory(directory.path)).rollBackCluster());
+    }
+
+    @Command(
+            name = "reset-date-floor",
+            description =
+                    "Accept current dates again after the clocks of two sites were ahead. Correct all clocks first.")
+    void resetDateFloor(@Mixin DirectoryOption directory) {
+        try (AdminClient client = new AdminClient(new ClusterDirectory(directory.path).readClusterFile())) {
+            client.callCluster("ResetDateFloor", Map.of());
+        }
+        System.out.println("Every shard accepts current dates.");
     }
 
     @Command(name = "add-node", description = "Start a new node. Replicas then move to it.")

@@ -1,0 +1,68 @@
+package wold.ledger;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Fences the resends of a shard's discarded records by their signature dates. Such a resend is dated below the floor, whatever
+ * the nodes' clocks show. Those decide only when a record is discarded, through a limit that leaders log.
+ */
+public final class DateFloor {
+    /** The limit trails the sites' median clock by the skew that a signature may have, so the floor refuses no valid one. */
+    public static final long LIMIT_LAG_SECONDS = 300;
+
+    /** Records are discarded in order, so one with a later date would retain all its successors. */
+    public static final long MAX_DATE_LEAD_SECONDS = 3 * LIMIT_LAG_SECONDS;
+
+    private final long windowSeconds;
+    private long floorSeconds;
+    /** 0 until the first entry, which precedes every signed record except those of releases before 0.4.0. */
+    private long limitSeconds;
+
+    DateFloor(long windowMillis) {
+        windowSeconds = Math.ceilDiv(windowMillis, 1000);
+    }
+
+    /** Returns the earliest date for which a missing record proves that the request is no resend. */
+    public long getFloorSeconds() {
+        return floorSeconds;
+    }
+
+    /** Returns the date up to which the floor may rise. No record is dated over {@link #MAX_DATE_LEAD_SECONDS} after it. */
+    public long getLimitSeconds() {
+        return limitSeconds;
+    }
+
+    /** Only an operator's reset lowers the limit, and with it the floor. */
+    void setLimitSeconds(long seconds) {
+        limitSeconds = seconds;
+        floorSeconds = Math.min(floorSeconds, seconds);
+    }
+
+    /** Returns the floor that refuses every resend of the record with {@code origin}, or 0 if it has no date. */
+    long computeRequiredSeconds(RecordOrigin origin) {
+        return limitSeconds == 0 || !origin.isKnown() || origin.isUnsigned()
+                ? 0
+                : origin.getSignedSeconds(limitSeconds + MAX_DATE_LEAD_SECONDS) + windowSeconds;
+    }
+
+    /** Returns false, and changes nothing, if {@code seconds} exceeds the limit. */
+    boolean tryRaiseFloor(long seconds) {
+        if (seconds > limitSeconds) {
+            return false;
+        }
+        floorSeconds = Math.max(floorSeconds, seconds);
+        return true;
+    }
+
+    byte[] encodeState() {
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(floorSeconds)
+                .putLong(limitSeconds)
+                .array();
+    }
+
+    void loadState(ByteBuffer state) {
+        floorSeconds = state.getLong();
+        limitSeconds = state.getLong();
+    }
+}
