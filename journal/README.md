@@ -170,7 +170,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [L53](bugs/l53-stat-error.md): An I/O error of `stat` made a file count as missing.
 - [L54](bugs/l54-delayed-call-outlasts-key.md): A repeated call that was delayed past its key's expiry paid twice.
 - [L55](bugs/l55-notice-of-a-refusal.md): An applied write was reported as throttled.
-- [L56](bugs/l56-cluster-time-after-restart.md): A request from before a restart of all running nodes looked fresh (partly fixed).
+- [L56](bugs/l56-cluster-time-after-restart.md): A request from before a restart of all running nodes looked fresh.
 - [L59](bugs/l59-demoted-voter-confirms-read.md): A replaced voter could confirm a deposed leader's read.
 - [L57](bugs/l57-first-call-key-expiry.md): A lagging Java client's first key expired before the documented 20 minutes.
 - [L58](bugs/l58-binary-bounds-in-message.md): The error for reversed binary `BETWEEN` bounds quoted an array's identity.

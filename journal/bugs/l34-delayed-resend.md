@@ -1,6 +1,6 @@
 # L34: a resend within ten minutes applied twice if the node read it late
 
-**Found by** the model tester for the core (`core/delayed_resend_applies_twice`). **Fixed, except where a resend is identical to a reuse, or a lagging node cannot compare its clock.**
+**Found by** the model tester for the core (`core/delayed_resend_applies_twice`). **Fixed, except where both a client's and a node's clock are wrong.** The last two sections replace the rule and the check of release 0.3.0, which come first.
 
 | trigger | cause | state |
 | --- | --- | --- |
@@ -38,7 +38,7 @@ availability. Both are simulated; no real node's clock was changed.
 but that depended on two wall clocks. The [wait](l8-token-wait-wall-clocks.md#the-wait) now covers the delay.
 
 **Tests.** `ArrivalStampTest`, `DelayEstimatorTest`, `TokenLedgerTest` and `DelayedResendTest`, whose cases with a delay in the network fail without the rule.
-`appliesOnceIfAProxyDelaysTheResendOfAnotherHost` is expected to fail.
+`appliesOnceIfAProxyDelaysTheResendOfAnotherHost` was expected to fail.
 
 `SuspensionTest.refusesHttpRequestThatWasSentBeforeTheResume` now suspends for 22 minutes instead of 12, after which the record would answer the request.
 
@@ -70,6 +70,34 @@ One was then paused for 20 s, and refused all 212 writes of the next 5 s.
 
 **Cost.** A site whose clocks are all ahead stops another site's writes together with one such clock in the third. Before, that took a majority there.
 
-**Open.** A lagging node beside a lagging site sees what a correct node sees beside one site that is ahead, and must serve (`appliesOnceIfANodeAndAnotherSiteLag`).
+**Open in 0.3.0.** A lagging node beside a lagging site sees what a correct node sees beside one site that is ahead, and must serve (`appliesOnceIfANodeAndAnotherSiteLag`).
 A node has no true reading of a site that has been down since its start or suspension (`readsTheClockOfASiteThatFailedDuringARestart` and `…ASuspension`).
-All three are expected to fail.
+All three were expected to fail.
+
+## Never apply a token whose record exists
+
+A refusal that names the outcome is true in both undecidable executions, whereas a replay would drop a real reuse. That deletes `DelayEstimator`. A cancellation now reports an
+expired commit instead of hiding it, which deletes `findOldestEntry`. The cost is that a token is reusable after 22 minutes instead of 11.
+
+`appliesOnceIfAProxyDelaysTheResendOfAnotherHost` passes, and includes the case that only the connection showed. The tests of a reuse after 650 s and of a late cancellation assert the new answers.
+
+## The date floor
+
+A shard discards a record only together with raising its floor to the record's date plus 635 s, and refuses unknown tokens below the floor. Safety then depends on no node's clock.
+The sites' median clock only limits how far the floor may rise, so that it refuses no valid signature.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| What is refused | all dates below the logged median less 300 s; only those that a discarded record requires | The second. A short jump of two sites' clocks then stops no write and needs no reset, unless it exceeds the 12 days that a record's date can represent |
+| A record that is dated far ahead | keep it; move it to the tail; refuse its request | Refuse it beyond ten minutes. Records leave in order, so one client that adopts one node's wrong clock would fill the ledger |
+| When the limit is logged | periodically; on demand | On demand, which is every few minutes in a busy shard |
+| The source of wall times | polls, as for item expiry; probes | Probes, which cost no message. Item expiry now reads them too, and the polls are deleted |
+| Lowering the floor | automatically; by the operator | By the operator. Clocks that were ahead and are corrected look like correct clocks that step back |
+
+None of the alternatives was built. Changes of tables, keys and nodes have no ledger record, so the gateway keeps the check of [L63](l63-lagging-node-repeats-change.md) for them, against the same median.
+
+**Tests.** `appliesOnceIfANodeAndAnotherSiteLag` passes. The three tests of a node's readings are replaced by resends: after a pause, after a restart, and with all nodes lagging.
+The suspension has no such test of its own, because a shard did not serve while one replica had been suspended and another site was down. Others cover a restart of all nodes, both outcomes of a reset and a date that is ahead.
+The simulator's check that all ledgers become empty failed in 22 of 800 seeds, since its window of 7 s is far below the limit's lag. It now advances the wall clocks first; its timeout is unchanged.
+
+**Open.** A resend from a clock that is ahead, at a node that lags, is identical to a new token with that date. No floor covers the records that a release before 0.4.0 has discarded.

@@ -1,24 +1,29 @@
 # L42: forked workers of the C++ SDK lose confirmed plain writes
 
-**Found by** a model tester for clients (`clients/forked_workers_lose_writes`). **Open.** The script was not rerun, as nothing changed.
+**Found by** a model tester for clients (`clients/forked_workers_lose_writes`). **Fixed for first attempts.**
 
 **Symptom.** Four workers got 200 confirmations of an increment, and the counter was 50.
 
 **Cause.** The SDK's generator of invocation ids survives `fork`. Equal calls in one second then have equal bytes, which the
-[fix of L6](l6-repeated-first-attempt.md) takes for copies.
+[fix of L6](l6-repeated-first-attempt.md) took for copies.
 
 **Why no node can separate them.** In one execution, two workers send the call through a proxy. In the other, one worker sends it, its connection to the
-proxy fails before the response, and libcurl sends it again. In both the node answers one request, and then gets the same bytes on a healthy connection
-of the proxy's pool. It must apply them in the first execution and not in the second. A node cannot tell whether its peer is a proxy, so no rule about
-connections is sound. Copies are ordinary, whereas shared ids need a defective generator, so the copy keeps its protection.
+proxy fails before the response, and libcurl sends it again. In both the node answers one request, and then gets the same bytes on a healthy connection.
 
-**A second review** found no gap in that argument. Forked workers share their source address. Without a proxy, a firewall that resets only the client's side of a
-connection also leaves the node with a copy on a second connection while the first is open. An error for each copy would not help either: the SDK then sends
-the same id as a retry, which must be replayed.
+**Fix.** The second request gets `DuplicateRequestException` with the first one's outcome, which is true in both. An earlier review had rejected an error because the SDK
+would retry it, but an SDK does not retry an unknown type with status 400. A failed condition is not replayed either, because it may no longer hold when the second call begins.
 
-The .NET SDK keeps its signature in retries unless `ResignRetries` is set. By its source, it still numbers them and leaves both headers unsigned, so they are
-recognized with either setting. It was not run.
+A gateway retransmits a write to its leader, and that copy must still get the outcome. It therefore draws a 32-bit nonce for each first attempt that it receives, and the record stores
+it in place of 32 bits of the payload digest. The record's size and format are unchanged; 64 bits remain to compare the payloads of one invocation id and item.
 
-**Cost.** None.
+**Rejected.** Replaying the success if the first response was not delivered. The first worker's SDK then retries, and is confirmed as well.
 
-**Change.** The manual no longer says that colliding calls both apply. `ReplayClusterTest.appliesCallsWithOneInvocationIdAndOneSignatureOnceEach` is expected to fail.
+**Tests.** `ReplayClusterTest.confirmsOnlyOneOfTwoEqualFirstAttempts` replaces the expected failure, which demanded that both apply. Two more cover a failed condition and a batch.
+`appliesCallsWithOneInvocationIdOnceEach` and the simulator's `CounterWorkload` now expect the error for a copy, and `CollidingCalls` checks that no two copies are confirmed.
+
+**Real processes.** Four forked workers of the C++ SDK got 50 confirmations for 50 increments, in both runs. `clients/libcurl_sdk_applies_twice` passes with curl and with that SDK.
+The proxy of `clients/known_l6_replayed_plain_write` returns the second response, so boto3 now raises the error. A copy of that script that requires the error, and no retry, passes.
+
+**Cost.** A client whose HTTP library repeats an applied request gets an error instead of the response.
+
+**Open.** A retry gets the outcome of an equal call with its id, even if its own first attempt never arrived. The node receives the same requests if one call is retried.

@@ -1,6 +1,6 @@
 # L56: a request from before a restart of all running nodes looked fresh, and applied twice
 
-**Found by** the simulator, with seed 2,528,524 on commit 93ae4ee. **Partly fixed.**
+**Found by** the simulator, with seed 2,528,524 on commit 93ae4ee. **Fixed.**
 
 **Cause.** Cluster time survives such a restart only as far as a shard has logged it, and an idle data shard logs none. While the metadata group cannot commit, the restarted
 nodes therefore count from an earlier time, and their ledgers age. A suspended gateway that resumes brings its old time, by which its request is new.
@@ -22,6 +22,8 @@ without their fix, as does `appliesRequestOnceIfAnotherSuspendedMachineSynchroni
 **Cost.** A node that leads within 4 s of its synchronization, or of such an advance, refuses, with 503, the writes that arrived before it. After a restart of all nodes, they are ready
 one commit later, and a request between nodes is 1 to 3 bytes longer.
 
-**Open.** The last fix fails if both suspensions are equally long, because all clocks then agree.
-`appliesRequestOnceIfBothSuspensionsAreEquallyLong` is expected to fail. Two further fixes were designed and not built. A lease on cluster time
+**Equal suspensions.** The last fix fails if both suspensions are equally long, because all clocks then agree.
+The [date floor](l34-delayed-resend.md#the-date-floor) refuses such a request by its own date. The
+requests of `appliesRequestOnceIfBothSuspensionsAreEquallyLong` had no date, unlike any client's. They now have one, and the suspensions last 22 minutes instead of 12, since a signed record
+would otherwise answer. In that form the test fails without the floor. Two further fixes were designed and not built. A lease on cluster time
 would stop all writes during a long outage of that group. A lower bound on the stamps of each peer needs a ping between every gateway and leader, which large clusters omit.
