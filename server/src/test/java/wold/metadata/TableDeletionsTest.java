@@ -1,5 +1,6 @@
 package wold.metadata;
 
+import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -63,20 +64,16 @@ class TableDeletionsTest {
                 .isFalse();
     }
 
-    private static TableDeletions decodeDeletionsOfFormat2() {
-        ClusterMap map = ClusterMap.createBootstrap(
-                        Topologies.createTopology(1, 1, 3), new AccessKey("id", "secret", true, true))
-                .withTable(ACCOUNTS)
-                .withoutTable(ACCOUNTS.name());
-        // Without tables, format 2 is a prefix of the current format.
-        byte[] content = MapSections.decompressSections(ClusterMapCodec.encode(map));
-        content[0] = 2;
-        var writer = new ByteWriter(0);
-        for (byte value : content) {
-            writer.writeByte(value);
-        }
-        return ClusterMapCodec.decode(MapSections.compressSections(List.of(writer)))
-                .tableDeletions();
+    /** The map is that of the upgrade archive of release 0.2.0. */
+private static TableDeletions decodeDeletionsOfFormat2() {
+        String encodedMap = """
+                Bh4fiwgAAAAAAAD/Y/qZyVt+5NemDGYAEAjHYgoAAABSH4sIAAAAAAAA/+tmZGZkSjRgTOQ3NDLXMwBCQytDCzMTQ7GMkpICK319
+                VGEDBiamJAPGJDTVxthVGzEwMyUbMCajqTbFrtqEAQD9HMj8jQAAABkfiwgAAAAAAAD/Y3jBzgBGABRMK/4JAAAAHR+LCAAAAAAA
+                AP/jYGaEASYYYIYBAPAqOoEdAAAAHh+LCAAAAAAAAP9jYGZMZExiTGZkAACpx/T4CgAAAIwBH4sIAAAAAAAA/2NhYuJITE7OL80r
+                KWbKTGFg+PF9yer1JgwMDMxsqWWpUFFGVjCb4etPsCQjV2pFQWZRanF8YgkDo0i4v4+LpbO5mZG5k6mxoZmJqamzkYaFs4mps6OL
+                ibGpsYuzs6Gri4Glo5mBo6mrmbmJs6uzsYGRsYmRo4EhIyMAdlDJm4MAAAA=
+                """;
+return ClusterMapCodec.decode(Base64.getMimeDecoder().decode(encodedMap)).tableDeletions();
     }
 
     private static RestorePoint createRestorePoint(TableDeletions deletions) {
