@@ -176,7 +176,7 @@ public final class MapCatalog implements Catalog {
                 requester,
                 map -> {
                     TableDefinition table = map.tables().get(target.name());
-                    if (table == null || table.id() != target.id() || !table.isActive()) {
+                    if (table == null || !table.computeUuid().equals(target.computeUuid()) || !table.isActive()) {
                         return new Outcome(map, MapStatus.NOT_FOUND);
                     }
                     TableDefinition changed = change.apply(table);
@@ -348,7 +348,7 @@ public final class MapCatalog implements Catalog {
 
     private static Outcome markDeleting(ClusterMap map, TableDefinition target) {
         TableDefinition table = map.tables().get(target.name());
-        if (table == null || table.id() != target.id()) {
+        if (table == null || !table.computeUuid().equals(target.computeUuid())) {
             return new Outcome(map, MapStatus.NOT_FOUND);
         }
         return table.deletionProtected()

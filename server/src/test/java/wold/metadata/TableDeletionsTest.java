@@ -1,9 +1,8 @@
 package wold.metadata;
 
-import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -11,7 +10,6 @@ import wold.item.ConflictMode;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.ledger.RecordOrigin;
-import wold.routing.Topologies;
 
 class TableDeletionsTest {
     private static final TableDefinition ACCOUNTS = createTable(7, "accounts");
@@ -65,7 +63,7 @@ class TableDeletionsTest {
     }
 
     /** The map is that of the upgrade archive of release 0.2.0. */
-private static TableDeletions decodeDeletionsOfFormat2() {
+    private static TableDeletions decodeDeletionsOfFormat2() {
         String encodedMap = """
                 Bh4fiwgAAAAAAAD/Y/qZyVt+5NemDGYAEAjHYgoAAABSH4sIAAAAAAAA/+tmZGZkSjRgTOQ3NDLXMwBCQytDCzMTQ7GMkpICK319
                 VGEDBiamJAPGJDTVxthVGzEwMyUbMCajqTbFrtqEAQD9HMj8jQAAABkfiwgAAAAAAAD/Y3jBzgBGABRMK/4JAAAAHR+LCAAAAAAA
@@ -73,7 +71,8 @@ private static TableDeletions decodeDeletionsOfFormat2() {
                 KWbKTGFg+PF9yer1JgwMDMxsqWWpUFFGVjCb4etPsCQjV2pFQWZRanF8YgkDo0i4v4+LpbO5mZG5k6mxoZmJqamzkYaFs4mps6OL
                 ibGpsYuzs6Gri4Glo5mBo6mrmbmJs6uzsYGRsYmRo4EhIyMAdlDJm4MAAAA=
                 """;
-return ClusterMapCodec.decode(Base64.getMimeDecoder().decode(encodedMap)).tableDeletions();
+        return ClusterMapCodec.decode(Base64.getMimeDecoder().decode(encodedMap))
+                .tableDeletions();
     }
 
     private static RestorePoint createRestorePoint(TableDeletions deletions) {

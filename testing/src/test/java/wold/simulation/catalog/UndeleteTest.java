@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.catalog.Catalog;
 import wold.item.TableDefinition;
+import wold.metadata.MapStatus;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
 import wold.simulation.SimulatedDisk;
@@ -92,6 +93,20 @@ class UndeleteTest {
         String newId = deleteTable();
         assertThat(changeTable("PurgeTable", tableId)).isEqualTo(NOT_FOUND);
         assertThat(listDeletedIds()).containsExactly(newId);
+    }
+
+    @Test
+    void deletesNoUndeletedTableForARequestThatReadItsEarlierDefinition() {
+        TableDefinition table = waitForCatalog().getTable("orders");
+        changeTable("UndeleteTable", deleteTable());
+
+        MapStatus status = scenario.cluster.awaitResult(
+                () -> "the deletion has no status",
+                callback -> scenario.cluster.callCatalog(
+                        (catalog, answer) -> catalog.deleteTable(table, answer),
+                        (_, result) -> callback.accept(result)));
+
+        assertThat(status).isEqualTo(MapStatus.NOT_FOUND);
     }
 
     /** That is the view of a deposed leader that has missed an undeletion. */
