@@ -26,3 +26,5 @@ with other writers or be throttled. A declined key cannot be tried again. `Cance
 the client. A decline that a released client got has no item, so the new client evaluates that key again.
 
 **Rerun.** The scripts pass. They ran unchanged but concurrently on one cluster, with other proxy ports.
+
+Release 0.4.0 deletes `deriveToken` and the revocation of derived tokens. The Java driver of the reproduction scripts called that method, so its copy has the derivation inline.

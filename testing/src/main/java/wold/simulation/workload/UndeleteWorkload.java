@@ -97,7 +97,7 @@ final class UndeleteWorkload implements HttpWorkload {
         client.repeatCall(
                 "TransactWriteItems",
                 body,
-                reply -> isUnknown(reply) && cluster.scheduler.getNanos() < deadlineNanos,
+                reply -> isUnknown(reply) && !isPurged && cluster.scheduler.getNanos() < deadlineNanos,
                 reply -> {
                     if (isUnknown(reply)) {
                         unknownCount++;
