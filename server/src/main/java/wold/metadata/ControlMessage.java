@@ -92,7 +92,7 @@ public sealed interface ControlMessage {
         }
     }
 
-    /** The sender is alive. Carries its round trip to each site, in name order; 0 if it is not known. */
+    /** The sender is alive. Carries its round trip to each site, in slot order; 0 if it is not known. */
     record Heartbeat(List<Long> roundTripNanosBySite, Health health, DiskUsage disk, boolean isDiskNearlyFull)
             implements ControlMessage {
         static Heartbeat readFrom(ByteReader reader) {

@@ -10,7 +10,7 @@ import wold.routing.Topology;
 /**
  * The load of one loop, or of a node's busiest loop, and what its leaders know about their followers.
  *
- * @param unreadyCountBySite in the name order of the sites, the shards that it leads and the site could not take over
+ * @param unreadyCountBySite in the slot order of the sites, the shards that it leads and the site could not take over
  * @param leaderCount the shards that it serves as leader
  * @param saturatedMillis rises with the time during which it refuses work, or queues work while it mostly does not run;
  *     more slowly while work queues for another reason; and falls otherwise

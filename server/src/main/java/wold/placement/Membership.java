@@ -1,11 +1,13 @@
 package wold.placement;
 
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 import wold.routing.Member;
+import wold.routing.Site;
 
 /** The nodes of the cluster as one loop sees them. A node adds itself by starting. Callbacks run later on the loop. */
 public interface Membership {
@@ -23,4 +25,8 @@ public interface Membership {
     default void removeNode(@Nullable Requester requester, String name, Consumer<MapStatus> callback) {
         removeNode(requester, name, null, callback);
     }
+
+    /** Replaces the entry of the site with {@code name} by the result of {@code change}. Answers NOT_FOUND if there is none. */
+    void updateSite(
+            @Nullable Requester requester, String name, UnaryOperator<Site> change, Consumer<MapStatus> callback);
 }

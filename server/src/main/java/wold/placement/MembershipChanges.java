@@ -1,6 +1,7 @@
 package wold.placement;
 
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.ClusterMap;
@@ -9,6 +10,7 @@ import wold.metadata.MapStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
+import wold.routing.Site;
 import wold.routing.Topology;
 
 /** The rules for adding and removing nodes, as functions of the map. */
@@ -88,5 +90,13 @@ final class MembershipChanges {
                 .filter(id -> id != node.getId())
                 .count();
         return otherCount >= slotCount;
+    }
+
+    static Outcome updateSite(ClusterMap map, String name, UnaryOperator<Site> change) {
+        Topology topology = map.topology();
+        if (!topology.getSites().contains(name)) {
+            return new Outcome(map, MapStatus.NOT_FOUND);
+        }
+        return Outcome.accept(map.withTopology(topology.withSite(change.apply(topology.getSiteEntry(name)))));
     }
 }

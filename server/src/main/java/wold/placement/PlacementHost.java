@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
@@ -33,6 +34,7 @@ import wold.raft.ReplicaStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.ShardRouter;
+import wold.routing.Site;
 import wold.routing.Topology;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
@@ -79,6 +81,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     private @Nullable LeaderShedder shedder;
     private @Nullable Controller controller;
     private long appliedVersion = -1;
+    private boolean isRefreshingRoutes;
 
     public PlacementHost(
             Member self,
@@ -107,7 +110,7 @@ public final class PlacementHost implements MessageHandler, Membership {
         collector = new HeartbeatCollector(context);
         HeartbeatReporter reporter = new HeartbeatReporter(
                 context, collaborators.peers(), collaborators.router(), collaborators.getLeaderStatus());
-        if (context.getTopology().getShardCount() % loop.loopCount() == loop.loopIndex()) {
+        if (context.getTopology().getMetadataShard() % loop.loopCount() == loop.loopIndex()) {
             int[] seedIds = IntStream.concat(
                             seeds.stream().mapToInt(Seed::nodeId),
                             cache.getBootstrapMap().topology().getNodes().stream()
@@ -148,6 +151,23 @@ public final class PlacementHost implements MessageHandler, Membership {
     public void removeNode(
             @Nullable Requester requester, String name, @Nullable Member member, Consumer<MapStatus> callback) {
         metadata.updateMap(requester, map -> MembershipChanges.removeNode(map, name, member), callback);
+    }
+
+    @Override
+    public void updateSite(
+            @Nullable Requester requester, String name, UnaryOperator<Site> change, Consumer<MapStatus> callback) {
+        metadata.updateMap(requester, map -> MembershipChanges.updateSite(map, name, change), callback);
+    }
+
+    /** Reads the current map, and routes by it without waiting for gossip. */
+    public void refreshRoutes() {
+        if (!isRefreshingRoutes) {
+            isRefreshingRoutes = true;
+            metadata.refreshMap(_ -> {
+                isRefreshingRoutes = false;
+                collaborators.router().setTopology(context.getTopology());
+            });
+        }
     }
 
     public void setResourceMeter(ResourceMeter meter) {
@@ -215,7 +235,7 @@ public final class PlacementHost implements MessageHandler, Membership {
 
     private void runController() {
         Topology topology = context.getTopology();
-        int metadataShard = topology.getShardCount();
+        int metadataShard = topology.getMetadataShard();
         if (!topology.isCandidate(metadataShard, context.self().id())) {
             liveness = null;
             controller = null;

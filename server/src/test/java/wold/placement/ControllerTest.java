@@ -14,6 +14,7 @@ import wold.placement.health.HeartbeatCollector;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
+import wold.routing.Site;
 import wold.routing.Topologies;
 import wold.routing.Topology;
 
@@ -52,6 +53,18 @@ class ControllerTest {
         cluster.roundTripMillisByPair = Map.of("ab", 80, "ac", 60, "bc", 40);
         cluster.runFor(10_000);
         assertThat(getTopology().getLeaderSites()).containsExactly("b", "c", "a");
+    }
+
+    @Test
+    void leadsFromThePreferredSiteExceptWhileItLacksANode() {
+        cluster.awaitStatus(callback ->
+                cluster.getHost(2).updateSite(null, "c", site -> new Site("c", 1, site.capacity()), callback));
+        cluster.runUntil(10_000, () -> getTopology().getLeaderSites().equals(List.of("c", "a", "b")));
+        assertThat(getTopology().getSites()).containsExactly("a", "b", "c");
+
+        cluster.stopNode(3);
+        cluster.runUntil(10_000, () -> getTopology().getLeaderSites().equals(List.of("a", "c", "b")));
+        cluster.runUntil(60_000, () -> getTopology().getLeaderSites().equals(List.of("c", "a", "b")));
     }
 
     @Test

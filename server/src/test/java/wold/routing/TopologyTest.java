@@ -103,4 +103,20 @@ class TopologyTest {
                 .isThrownBy(() -> new Member(1, "a 0", "a", "127.0.0.1:1", "http://127.0.0.1:2"))
                 .withMessageContaining("name='a 0'");
     }
+
+    @Test
+    void dividesLeadersBetweenTwoSitesByCapacity() {
+        List<Site> sites = List.of(new Site("c", 0, 300), Site.createDefault("a"), Site.createDefault("b"));
+        LeaderPlacement unequal = LeaderPlacement.createFromSites(sites, 2);
+        LeaderPlacement gathered = LeaderPlacement.createFromSites(sites, 1);
+        LeaderPlacement equal = LeaderPlacement.createFromSites(Topology.createDefaultSites(List.of("a", "b", "c")), 2);
+
+        assertThat(IntStream.range(0, 1000)
+                        .filter(shard -> unequal.getHomeSite(shard).equals("c")))
+                .hasSizeBetween(745, 755);
+        assertThat(IntStream.range(0, 1000).mapToObj(gathered::getHomeSite)).containsOnly("c");
+        // An upgrade moves no leader.
+        assertThat(IntStream.range(0, 1000))
+                .allMatch(shard -> equal.getHomeSite(shard).equals(LeaderPlacement.hashShard(shard) < 0 ? "b" : "a"));
+    }
 }

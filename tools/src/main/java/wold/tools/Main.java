@@ -16,6 +16,7 @@ import wold.tools.command.DeployCommand;
 import wold.tools.command.KeyCommand;
 import wold.tools.command.RollbackCommand;
 import wold.tools.command.ServerCommand;
+import wold.tools.command.SiteCommand;
 import wold.tools.command.StatusPageCommand;
 import wold.tools.command.TableCommand;
 import wold.tools.command.TransactionCommand;
@@ -44,6 +45,7 @@ import wold.tools.command.TransactionCommand;
             RestoreCommand.class,
             BenchCommand.class,
             StatusPageCommand.class,
+            SiteCommand.class,
             TableCommand.class,
             TransactionCommand.class,
             KeyCommand.class,

@@ -95,6 +95,8 @@ public final class OperatorApi {
                         "ListCachedKeyIds",
                         _ -> (_, callback) ->
                                 renderJson(_ -> node.getMap().accessKeys().keySet(), callback),
+                        "UpdateSite",
+                        requester -> new UpdateSiteOperation(loop.getMembership(), requester),
                         "RemoveNode",
                         requester -> (body, callback) -> removeNode(loop.getMembership(), requester, body, callback)),
                 readOperations,

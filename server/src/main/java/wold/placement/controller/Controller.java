@@ -23,6 +23,7 @@ import wold.routing.LeaderPlacement;
 import wold.routing.Move;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
+import wold.routing.Site;
 import wold.routing.Topology;
 
 /**
@@ -140,15 +141,17 @@ public final class Controller {
     private LeaderPlacement planLeaders(Topology topology, BitSet shedShards) {
         LeaderPlacement current = topology.getLeaderPlacement();
         int siteCount = context.settings().leaderSiteCount();
-        List<String> sites = siteSelector.selectOrder(
-                current.sites(),
-                (site, otherSite) -> liveness.getRoundTripNanos(topology, site, otherSite),
-                site -> liveness.getUnavailableFraction(topology, site),
+        List<Site> order = siteSelector.selectOrder(
+                topology.getSiteEntries(),
+                current.sites().stream().map(topology::getSiteEntry).toList(),
+                (site, otherSite) -> liveness.getRoundTripNanos(topology, site.name(), otherSite.name()),
+                site -> liveness.getUnavailableFraction(topology, site.name()),
                 siteCount == 1 && liveness.isSwapAllowed(),
                 context.getNanos());
-        return sites.equals(current.sites()) && siteCount == current.siteCount()
+        LeaderPlacement planned = LeaderPlacement.createFromSites(order, siteCount);
+        return planned.withShedShards(current.shedShards()).equals(current)
                 ? current.withShedShards(shedShards)
-                : new LeaderPlacement(sites, siteCount);
+                : planned;
     }
 
     private Topology removeFinishedMoves(Topology topology) {

@@ -6,10 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongBiFunction;
+import wold.routing.Site;
 
 /**
- * Orders the sites by the round trip of their quorum. That is the round trip to the nearest other site, so the two
- * nearest sites always tie and come first, in name order. They are swapped while the first cannot lead many
+ * Orders the sites by {@link Site#LEADER_ORDER}, and equal ones by the round trip of their quorum. That is the round trip to the
+ * nearest other site, so the two nearest sites tie and come first, in slot order. The first two are swapped while the first cannot lead many
  * shards, because those lead from the second anyway, and a transaction with leaders in two sites holds its marks longer.
  */
 final class LeaderSiteSelector {
@@ -19,11 +20,11 @@ final class LeaderSiteSelector {
 
     /** Below this share of the shards, moving every leader costs more than it gains. */
     static final double MIN_UNAVAILABLE_FRACTION = 0.05;
-    /** In a busy cluster a few replicas are behind at any time, which must not prevent the return to the name order. */
+    /** In a busy cluster a few replicas are behind at any time, which must not prevent the return to the preferred order. */
     private static final double RETURN_TOLERANCE_FRACTION = 0.01;
 
     private final long delayNanos;
-    private List<String> proposal = List.of();
+    private List<Site> proposal = List.of();
     private long proposalSinceNanos;
 
     LeaderSiteSelector(long delayNanos) {
@@ -33,17 +34,19 @@ final class LeaderSiteSelector {
     /**
      * Returns {@code current} unless another order has been clearly better for the whole delay.
      *
+     * @param sites in slot order
      * @param roundTripNanos between two sites; 0 if it is not known, as when one of them is down
      * @param unavailableFraction the share of the shards that a site could not lead
      */
-    List<String> selectOrder(
-            List<String> current,
-            ToLongBiFunction<String, String> roundTripNanos,
-            ToDoubleFunction<String> unavailableFraction,
+    List<Site> selectOrder(
+            List<Site> sites,
+            List<Site> current,
+            ToLongBiFunction<Site, Site> roundTripNanos,
+            ToDoubleFunction<Site> unavailableFraction,
             boolean isSwapAllowed,
             long nowNanos) {
-        List<String> nearest = findNearestPair(current, roundTripNanos);
-        List<String> best = isSwapAllowed ? orderPair(nearest, unavailableFraction) : nearest;
+        List<Site> nearest = findNearestPair(sites, current, roundTripNanos);
+        List<Site> best = isSwapAllowed ? orderPair(sites, nearest, unavailableFraction) : nearest;
         if (!best.equals(proposal)) {
             proposal = best;
             proposalSinceNanos = nowNanos;
@@ -51,27 +54,34 @@ final class LeaderSiteSelector {
         return nowNanos - proposalSinceNanos >= delayNanos ? best : current;
     }
 
-    private static List<String> orderPair(List<String> order, ToDoubleFunction<String> unavailableFraction) {
-        String first = order.get(0);
-        String second = order.get(1);
+    private static List<Site> orderPair(
+            List<Site> sites, List<Site> order, ToDoubleFunction<Site> unavailableFraction) {
+        Site first = order.get(0);
+        Site second = order.get(1);
         double excess = unavailableFraction.applyAsDouble(first) - unavailableFraction.applyAsDouble(second);
         boolean swap = excess > MIN_UNAVAILABLE_FRACTION
-                || (excess >= -RETURN_TOLERANCE_FRACTION && second.compareTo(first) < 0);
+                || (excess >= -RETURN_TOLERANCE_FRACTION
+                        && Site.LEADER_ORDER.thenComparingInt(sites::indexOf).compare(second, first) < 0);
         return swap ? List.of(second, first, order.get(2)) : order;
     }
 
-    private static List<String> findNearestPair(List<String> current, ToLongBiFunction<String, String> roundTripNanos) {
-        List<String> best = current;
+    private static List<Site> findNearestPair(
+            List<Site> sites, List<Site> current, ToLongBiFunction<Site, Site> roundTripNanos) {
+        List<Site> best = current;
         long bestNanos = Long.MAX_VALUE;
-        // The last site is tried in descending name order, so a tie puts the first names in front.
-        List<String> sites = current.stream().sorted().toList();
-        for (String lastSite : sites.reversed()) {
-            List<String> order = new ArrayList<>(sites);
+        List<Site> preferred = sites.stream().sorted(Site.LEADER_ORDER).toList();
+        boolean mayKeepPair = !prefersLastSite(current);
+        // The least preferred site is tried first as the last one, so that it stays there after a tie.
+        for (Site lastSite : preferred.reversed()) {
+            List<Site> order = new ArrayList<>(preferred);
             order.remove(lastSite);
             order.add(lastSite);
+            if (prefersLastSite(order)) {
+                continue;
+            }
             long nanos = roundTripNanos.applyAsLong(order.get(0), order.get(1));
             if (nanos == 0) {
-                return current;
+                return mayKeepPair ? current : preferred;
             }
             if (nanos < bestNanos - TIE_NANOS) {
                 best = order;
@@ -79,8 +89,13 @@ final class LeaderSiteSelector {
             }
         }
         long currentNanos = roundTripNanos.applyAsLong(current.get(0), current.get(1));
-        return currentNanos - bestNanos > Math.max(MIN_GAIN_NANOS, currentNanos * MIN_GAIN_PERCENT / 100)
+        return !mayKeepPair
+                        || currentNanos - bestNanos > Math.max(MIN_GAIN_NANOS, currentNanos * MIN_GAIN_PERCENT / 100)
                 ? best
                 : current;
+    }
+
+    private static boolean prefersLastSite(List<Site> order) {
+        return order.stream().anyMatch(site -> Site.LEADER_ORDER.compare(order.getLast(), site) < 0);
     }
 }
