@@ -23,6 +23,14 @@ public record HashRange(long start, long end) {
         return ownKeys.contains(keys.start()) && Arrays.compareUnsigned(keys.end(), ownKeys.end()) <= 0;
     }
 
+    /** Returns those of {@code keys}, which are of one table and overlap this range, whose hashes are in it. */
+    public KeyRange intersectKeys(KeyRange keys) {
+        KeyRange ownKeys = createKeyRange(KeyLayout.getTableId(keys.start()));
+        return new KeyRange(
+                Arrays.compareUnsigned(keys.start(), ownKeys.start()) >= 0 ? keys.start() : ownKeys.start(),
+                Arrays.compareUnsigned(keys.end(), ownKeys.end()) <= 0 ? keys.end() : ownKeys.end());
+    }
+
     public void writeTo(ByteWriter writer) {
         writer.writeVarint(start).writeVarint(end);
     }

@@ -29,19 +29,6 @@ public final class KeyLayout {
         return ByteBuffer.wrap(key).getLong(0);
     }
 
-    /** Returns the shard of a key, or of a range bound, of at least {@link #PREFIX_BYTES} bytes. */
-    public static int getShard(byte[] key, int shardCount) {
-        return getShardOfPrefix(getPrefix(key), shardCount);
-    }
-
-    public static int getShardOfPrefix(long prefix, int shardCount) {
-        return prefix >>> Integer.SIZE == METADATA_TABLE_ID ? shardCount : getShardOfHash((int) prefix, shardCount);
-    }
-
-    public static int getShardOfHash(int hash, int shardCount) {
-        return (int) ((Integer.toUnsignedLong(hash) * shardCount) >>> Integer.SIZE);
-    }
-
     /**
      * Returns the bound below every key of the table in part {@code partIndex} of {@code partCount} equal hash ranges.
      * For {@code partIndex == partCount} it is the bound above the table's last key.

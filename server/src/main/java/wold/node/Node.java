@@ -10,7 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import wold.item.ShardRanges;
 import wold.load.AdmissionLevel;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapCache;
@@ -56,13 +58,13 @@ public final class Node implements AutoCloseable {
                 new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
         cache = new MapCache(bootstrapMap, identity.seeds(), files, environment.network());
         // The operator of a new node needs its status most when it reaches no peer.
-        if (IntStream.rangeClosed(0, identity.shardCount())
+        if (IntStream.range(0, getRanges().getGroupCount())
                 .allMatch(shard -> environment.witness().getPosition(shard).index() == 0)) {
             cache.confirmBootstrapMap();
         }
-        leaderIdByShard = new AtomicIntegerArray(identity.shardCount() + 1);
+        leaderIdByShard = new AtomicIntegerArray(getRanges().getGroupCount());
         var memory = new RequestMemory(settings.transaction().maxRequestBytes());
-        var watermarks = new Watermarks(identity.shardCount() + 1);
+        var watermarks = new Watermarks(getRanges().getGroupCount());
         LoopContext firstLoop = environment.loops().getFirst();
         clock = firstLoop.clock();
         startNanos = clock.getNanos();
@@ -102,7 +104,8 @@ public final class Node implements AutoCloseable {
 
     /** Returns whether this node leads a data shard. Any thread may call it. */
     public boolean hasLeaders() {
-        return IntStream.range(0, identity.shardCount())
+        return getRanges()
+                .streamDataShards()
                 .anyMatch(shard -> leaderIdByShard.get(shard) == identity.self().id());
     }
 
@@ -124,13 +127,13 @@ public final class Node implements AutoCloseable {
     public CompletableFuture<List<Map.Entry<Integer, ResetResult>>> resetShards(
             List<ResetOrder> orders, ShardReset reset) {
         for (ResetOrder order : orders) {
-            if (order.shard() > identity.shardCount()) {
-                return CompletableFuture.failedFuture(new IllegalArgumentException(
-                        "shard=" + order.shard() + " exceeds shardCount=" + identity.shardCount()));
+            if (order.shard() >= getRanges().getGroupCount()) {
+                return CompletableFuture.failedFuture(new IllegalArgumentException("shard=" + order.shard()
+                        + " is not below groupCount=" + getRanges().getGroupCount()));
             }
         }
         var refresh = new CompletableFuture<MapStatus>();
-        if (orders.stream().allMatch(order -> order.shard() == identity.shardCount())) {
+        if (orders.stream().allMatch(order -> order.shard() == getRanges().getMetadataShard())) {
             refresh.complete(MapStatus.OK);
         } else {
             NodeLoop loop = loops.getFirst();
@@ -166,8 +169,10 @@ public final class Node implements AutoCloseable {
      */
     public CompletableFuture<Integer> bootstrapShards(boolean includesMetadata) {
         // A stored map proves that the bootstrap is complete.
-        int shardLimit = getMap().version() > 0 ? 0 : identity.shardCount() + (includesMetadata ? 1 : 0);
-        return queryLoops(loop -> loop.getRaft().bootstrapShards(shardLimit))
+        boolean isNew = getMap().version() == 0;
+        IntPredicate isIncluded =
+                shard -> isNew && (includesMetadata || getRanges().isDataShard(shard));
+        return queryLoops(loop -> loop.getRaft().bootstrapShards(isIncluded))
                 .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
     }
 
@@ -175,9 +180,8 @@ public final class Node implements AutoCloseable {
     public CompletableFuture<List<AttemptRecords>> scanAttempts(
             AttemptQuery query, Function<byte[], String> formatKey) {
         for (int shard : query.shards()) {
-            if (shard < 0 || shard >= identity.shardCount()) {
-                throw new IllegalArgumentException(
-                        "shard=" + shard + " is negative or not below shardCount=" + identity.shardCount());
+            if (!getRanges().isDataShard(shard)) {
+                throw new IllegalArgumentException("shard=" + shard + " is not a data shard");
             }
         }
         return queryLoops(loop -> query.scanReplicas(loop, formatKey))
@@ -188,6 +192,10 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() {
         storage.close();
+    }
+
+    private ShardRanges getRanges() {
+        return getMap().topology().getRanges();
     }
 
     private <T> CompletableFuture<List<T>> queryLoops(Function<NodeLoop, T> query) {

@@ -1,6 +1,7 @@
 package wold.node;
 
 import java.util.List;
+import wold.item.ShardRanges;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.Seed;
@@ -13,11 +14,17 @@ import wold.routing.Topology;
  *
  * @param founders the nodes that the cluster was created with, in exactly three sites
  * @param seeds further nodes to learn the cluster map from and to join through; needed once the founders are gone
+ * @param initialRanges the range table of the bootstrap map
  * @param replicaCount 3, or 5 for 2 + 2 + 1
  * @param initialKey the access key that the cluster was created with
  */
 public record NodeIdentity(
-        Member self, List<Member> founders, List<Seed> seeds, int shardCount, int replicaCount, AccessKey initialKey) {
+        Member self,
+        List<Member> founders,
+        List<Seed> seeds,
+        ShardRanges initialRanges,
+        int replicaCount,
+        AccessKey initialKey) {
     public static final int DEFAULT_SHARD_COUNT = 1024;
     public static final int DEFAULT_REPLICA_COUNT = 3;
 
@@ -26,7 +33,7 @@ public record NodeIdentity(
         founders = List.copyOf(founders);
         seeds = List.copyOf(seeds);
         List<String> sites =
-                Topology.createBootstrap(founders, shardCount, replicaCount).getSites();
+                Topology.createBootstrap(founders, initialRanges, replicaCount).getSites();
         if (!sites.contains(self.site())) {
             throw new IllegalArgumentException("node site=" + self.site() + " is not one of sites=" + sites);
         }
@@ -38,8 +45,19 @@ public record NodeIdentity(
         }
     }
 
+    /** Describes a cluster that starts with {@code shardCount} equal ranges. */
+    public NodeIdentity(
+            Member self,
+            List<Member> founders,
+            List<Seed> seeds,
+            int shardCount,
+            int replicaCount,
+            AccessKey initialKey) {
+        this(self, founders, seeds, ShardRanges.createEqual(shardCount), replicaCount, initialKey);
+    }
+
     /** Returns the map before its first change. Its {@code clusterId} is a fingerprint of the creation settings. */
     public ClusterMap createBootstrapMap() {
-        return ClusterMap.createBootstrap(Topology.createBootstrap(founders, shardCount, replicaCount), initialKey);
+        return ClusterMap.createBootstrap(Topology.createBootstrap(founders, initialRanges, replicaCount), initialKey);
     }
 }

@@ -3,6 +3,7 @@ package wold.raft;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.DecodingException;
@@ -228,13 +229,13 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     /**
-     * Applies an operator's statement that the cluster is new to the shards below {@code shardLimit} whose members are all
+     * Applies an operator's statement that the cluster is new to the included shards whose members are all
      * empty. Returns the number of their replicas that are not current yet. Repeat the call until that is 0.
      */
-    public int bootstrapShards(int shardLimit) {
+    public int bootstrapShards(IntPredicate isIncluded) {
         int pendingCount = 0;
         for (RaftGroup group : groups) {
-            if (group.shard < shardLimit && !group.isRemoved() && (!group.isReady() || group.isRecovering())) {
+            if (isIncluded.test(group.shard) && !group.isRemoved() && (!group.isReady() || group.isRecovering())) {
                 pendingCount++;
                 if (group.isReady() && group.getRecovery() != null) {
                     group.getRecovery().bootstrapShard();

@@ -8,11 +8,6 @@ import wold.item.ShardRanges;
 public interface Router {
     ShardRanges getRanges();
 
-    /** Returns the number of data shards. */
-    default int getShardCount() {
-        return getRanges().getDataShardCount();
-    }
-
     /**
      * Returns the node to send a request for {@code shard} to: the presumed leader unless it is suspected, else a
      * replica that is not suspected, else {@code PeerStatus.NO_NODE}.

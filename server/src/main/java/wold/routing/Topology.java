@@ -140,11 +140,6 @@ public final class Topology {
         return ranges.getMetadataShard();
     }
 
-    /** Returns the number of data shards, which is also the number of the metadata group. */
-    public int getShardCount() {
-        return replicasByShard.length - 1;
-    }
-
     public int getSlotCount() {
         return replicasByShard[0].length;
     }

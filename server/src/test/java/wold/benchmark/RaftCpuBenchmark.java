@@ -59,7 +59,7 @@ final class RaftCpuBenchmark {
         cluster.nodes.forEach(TestNode::start);
         cluster.nodes.forEach(node -> nodes.add(new Node(node)));
         while (step < 1_000) {
-            nodes.forEach(node -> node.host.bootstrapShards(SHARD_COUNT));
+            nodes.forEach(node -> node.host.bootstrapShards(_ -> true));
             runStep(0);
         }
         for (int report = 0; report < 6; report++) {

@@ -32,7 +32,8 @@ class KeySchemaTest {
         assertThat(range.contains(encodeKey(binarySchema, partition, suffix))).isTrue();
         assertThat(range.contains(encodeKey(binarySchema, Arrays.copyOf(partition, partition.length + 1), suffix)))
                 .isFalse();
-        assertThat(KeyLayout.getShard(range.end(), 1024)).isEqualTo(KeyLayout.getShard(range.start(), 1024));
+        assertThat(ShardRanges.createEqual(1024).getShardOfKey(range.end()))
+                .isEqualTo(ShardRanges.createEqual(1024).getShardOfKey(range.start()));
     }
 
     @Test

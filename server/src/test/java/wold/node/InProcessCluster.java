@@ -135,7 +135,11 @@ final class InProcessCluster implements AutoCloseable {
             node = new Node(
                     identity,
                     SETTINGS,
-                    new NodeEnvironment(contexts, this, storage, new CommitWitness(identity.shardCount() + 1)));
+                    new NodeEnvironment(
+                            contexts,
+                            this,
+                            storage,
+                            new CommitWitness(identity.initialRanges().getGroupCount())));
             for (LoopContext context : contexts) {
                 NodeLoop loop = node.getLoop(context.loopIndex());
                 context.executor().execute(loop::start);

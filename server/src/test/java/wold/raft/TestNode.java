@@ -218,7 +218,7 @@ public final class TestNode implements Outbox, PeerStatus, Clock {
     private void tick() {
         scheduleTask(cluster.tickIntervalNanos, this::tick);
         if (cluster.isBootstrap && nodeId <= cluster.getInitialVoters(0).length) {
-            cluster.isBootstrap = host.bootstrapShards(cluster.shardCount) > 0;
+            cluster.isBootstrap = host.bootstrapShards(_ -> true) > 0;
         }
         host.tick();
     }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.history.Condition;
 import wold.history.Mutation;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.routing.Topology;
 import wold.simulation.fault.DuplicateNodeFault;
@@ -20,6 +21,7 @@ import wold.simulation.fault.FaultPlan;
 import wold.simulation.fault.ForeignDiskFault;
 import wold.simulation.fault.MemorySnapshotFault;
 import wold.simulation.fault.MoveDiskLossFault;
+import wold.simulation.fault.RandomRanges;
 import wold.simulation.fault.SpareMachineFault;
 import wold.simulation.workload.ConflictModeDriver;
 import wold.simulation.workload.HttpWorkload;
@@ -42,15 +44,18 @@ final class SeedRunner {
 
     private final Scheduler scheduler;
     private final FaultPlan plan;
+    private final RandomRanges randomRanges;
     private final Simulation simulation;
     private final SimulatedCluster cluster;
 
-    private SeedRunner(Scheduler scheduler) {
+    private SeedRunner(Scheduler scheduler, long seed) {
         this.scheduler = scheduler;
         plan = FaultPlan.drawPlan(scheduler);
         var settings = SimulationSettings.drawSettings(scheduler, plan.changesMembers());
-        scheduler.printTrace(() -> plan + "\n" + settings);
-        simulation = new Simulation(scheduler, settings);
+        randomRanges = new RandomRanges(seed);
+        ShardRanges ranges = randomRanges.drawInitialRanges(settings.shardCount());
+        scheduler.printTrace(() -> plan + "\n" + settings + "\n" + ranges);
+        simulation = new Simulation(scheduler, settings, ranges);
         cluster = simulation.cluster;
         cluster.network.hasDuplicates = plan.hasDuplicates();
         cluster.network.inSiteDelayNanos = scheduler.drawElement(List.of(0L, 0L, 0L, 2L, 8L)) * Scheduler.MILLISECOND;
@@ -58,7 +63,7 @@ final class SeedRunner {
 
     static Report runSeed(long seed, @Nullable PrintStream traceOutput) {
         var scheduler = new Scheduler(seed, traceOutput);
-        var runner = new SeedRunner(scheduler);
+        var runner = new SeedRunner(scheduler, seed);
         Throwable failure = null;
         try {
             runner.runPhases();
@@ -87,6 +92,7 @@ final class SeedRunner {
         workload.startClients();
         snapshots.startClients();
         faults.scheduleNextFault();
+        randomRanges.scheduleWrongTables(cluster, scheduler.getNanos() + plan.safetyPhaseNanos());
         scheduler.runFor(plan.safetyPhaseNanos()
                 + (cluster.settings.hasShortTokenWindow() ? cluster.settings.getTokenWindowNanos() : 0));
 

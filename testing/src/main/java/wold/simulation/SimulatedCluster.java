@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import wold.catalog.Catalog;
 import wold.item.ConflictMode;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.MapStatus;
@@ -43,6 +44,7 @@ public final class SimulatedCluster {
 
     public final Scheduler scheduler;
     public final SimulationSettings settings;
+    public final ShardRanges ranges;
     public final List<SimulatedMachine> machines = new ArrayList<>();
     public final SimulatedNetwork network;
     public final FaultPoints faultPoints;
@@ -58,7 +60,8 @@ public final class SimulatedCluster {
 
     private final List<Member> founders;
 
-    SimulatedCluster(Scheduler scheduler, SimulationSettings settings) {
+    SimulatedCluster(Scheduler scheduler, SimulationSettings settings, ShardRanges ranges) {
+        this.ranges = ranges;
         this.scheduler = scheduler;
         this.settings = settings;
         network = new SimulatedNetwork(scheduler, machines, settings);
@@ -84,8 +87,7 @@ public final class SimulatedCluster {
                 .filter(other -> !other.equals(machine))
                 .map(other -> new Seed(other.getId(), other.member.peerAddress()))
                 .toList();
-        return new NodeIdentity(
-                machine.member, founders, seeds, settings.shardCount(), settings.replicaCount(), ACCESS_KEY);
+        return new NodeIdentity(machine.member, founders, seeds, ranges, settings.replicaCount(), ACCESS_KEY);
     }
 
     /** Returns the machines that satisfy {@code filter} and are not destroyed. */

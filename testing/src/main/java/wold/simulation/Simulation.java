@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -19,6 +20,7 @@ import wold.history.Violation;
 import wold.history.WriteRequest;
 import wold.item.ConflictMode;
 import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.runtime.Row;
 import wold.transaction.contention.ContentionTracker;
@@ -44,8 +46,12 @@ public final class Simulation {
     private final List<TableDefinition> tables = new ArrayList<>();
 
     public Simulation(Scheduler scheduler, SimulationSettings settings) {
+        this(scheduler, settings, ShardRanges.createEqual(settings.shardCount()));
+    }
+
+    public Simulation(Scheduler scheduler, SimulationSettings settings, ShardRanges ranges) {
         this.scheduler = scheduler;
-        cluster = new SimulatedCluster(scheduler, settings);
+        cluster = new SimulatedCluster(scheduler, settings, ranges);
         inspector = new ClusterInspector(cluster);
         client = new RecordingClient(cluster);
     }
@@ -54,15 +60,15 @@ public final class Simulation {
     public TableDefinition startCluster() {
         cluster.machines.forEach(SimulatedMachine::startProcess);
         inspector.scheduleInvariantChecks();
-        bootstrapShards(cluster.settings.shardCount());
-        bootstrapShards(cluster.settings.shardCount() + 1);
+        bootstrapShards(cluster.ranges::isDataShard);
+        bootstrapShards(_ -> true);
         TableDefinition table = createTable("items");
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, inspector::isEveryReplicaCurrent, () -> "the cluster did not start");
         return table;
     }
 
     /** Repeats the order on every loop, as {@code wold cluster found} does. */
-    private void bootstrapShards(int shardLimit) {
+    private void bootstrapShards(IntPredicate isIncluded) {
         List<SimulatedLoop> pendingLoops = cluster.listLoops();
         long deadlineNanos = scheduler.getNanos() + LIVENESS_TIMEOUT_NANOS;
         while (!pendingLoops.isEmpty()) {
@@ -71,7 +77,7 @@ public final class Simulation {
             }
             for (SimulatedLoop loop : List.copyOf(pendingLoops)) {
                 loop.execute(() -> {
-                    if (loop.getNodeLoop().getRaft().bootstrapShards(shardLimit) == 0) {
+                    if (loop.getNodeLoop().getRaft().bootstrapShards(isIncluded) == 0) {
                         pendingLoops.remove(loop);
                     }
                 });
@@ -166,7 +172,7 @@ public final class Simulation {
     private void compareReplicas(TableDefinition table) {
         var scans = new ArrayList<Map<SimulatedLoop, List<String>>>();
         var pendingLoops = new ArrayList<SimulatedLoop>();
-        for (int shard = 0; shard < cluster.settings.shardCount(); shard++) {
+        for (int shard : cluster.ranges.streamDataShards().toArray()) {
             var rowsByLoop = new LinkedHashMap<SimulatedLoop, List<String>>();
             scans.add(rowsByLoop);
             for (ClusterInspector.Replica replica : inspector.listReplicas(shard)) {

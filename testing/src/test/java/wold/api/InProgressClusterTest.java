@@ -26,7 +26,7 @@ import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
 import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
 import wold.gateway.api.RequestDigests;
-import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.FreePorts;
 import wold.tools.cluster.LocalCluster;
@@ -83,9 +83,8 @@ class InProgressClusterTest {
         var digests = new RequestDigests();
         String token = IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> tokenPrefix + index)
-                .filter(candidate -> KeyLayout.getShardOfHash(
-                                (int) (digests.digestToken(candidate).high() >>> Integer.SIZE), SHARD_COUNT)
-                        == 0)
+                .filter(candidate ->
+                        ShardRanges.createEqual(SHARD_COUNT).getShardOfToken(digests.digestToken(candidate)) == 0)
                 .findFirst()
                 .orElseThrow();
         return TransactWriteItemsRequest.builder()

@@ -16,8 +16,8 @@ import wold.history.Condition;
 import wold.history.Mutation;
 import wold.item.Digest;
 import wold.item.Items;
-import wold.item.KeyLayout;
 import wold.item.KeySchema;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
@@ -35,6 +35,7 @@ public final class OpenLoad {
 
     private static final long REFUSAL_COST_NANOS = STEP_COST_NANOS / 10;
     private static final int SHARD_COUNT = 24;
+    private static final ShardRanges RANGES = ShardRanges.createEqual(SHARD_COUNT);
     private static final int KEY_COUNT = 50_000;
     private static final long BACKOFF_NANOS = 25 * MILLISECOND;
 
@@ -205,9 +206,8 @@ public final class OpenLoad {
 
     private boolean usesSlowMachine(Transaction transaction, Digest token) {
         IntStream shards = IntStream.concat(
-                IntStream.of(KeyLayout.getShardOfHash((int) (token.high() >>> Integer.SIZE), SHARD_COUNT)),
-                transaction.operations.stream()
-                        .mapToInt(operation -> KeyLayout.getShard(operation.key(), SHARD_COUNT)));
+                IntStream.of(RANGES.getShardOfToken(token)),
+                transaction.operations.stream().mapToInt(operation -> RANGES.getShardOfKey(operation.key())));
         return cluster.machines.get(transaction.loopIndex).equals(slowMachine) || shards.anyMatch(slowShards::get);
     }
 }

@@ -78,7 +78,7 @@ public final class Failures {
                     case CAPACITY -> describeRefusal(Objects.requireNonNull(refusal));
                     case NO_MAJORITY -> NO_MAJORITY;
                     case TIMEOUT -> TIMEOUT;
-                    case STALE, OLD_MAP -> STALE;
+                    case STALE, OLD_MAP, WRONG_SHARD -> STALE;
                     case DATE_BELOW_FLOOR -> DATE_BELOW_FLOOR;
                     case DATE_AHEAD -> DATE_AHEAD;
                     case MAYBE_REVERTED -> MAYBE_REVERTED;

@@ -192,7 +192,7 @@ public final class SnapshotApi {
             case SnapshotResult.Described described ->
                 JsonResponses.createResponse(200, Json.writeObject(json -> writeDescription(json, described)));
             case SnapshotResult.Released _ -> Response.EMPTY_JSON;
-            case Failure.UNAVAILABLE ->
+            case Failure.UNAVAILABLE, Failure.WRONG_SHARD ->
                 ApiError.UNAVAILABLE.toResponse(
                         "A shard did not answer, or this site's replica has not reached the snapshot");
             case Failure.BUSY -> ApiError.RESOURCE_IN_USE.toResponse("Another snapshot is open");

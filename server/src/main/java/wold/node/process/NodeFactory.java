@@ -124,7 +124,7 @@ final class NodeFactory {
             var witnessFile = WitnessFile.openWitness(
                     config.getWitnessFile(),
                     config.getFormat2WitnessFile(),
-                    config.identity().shardCount() + 1);
+                    config.identity().initialRanges().getGroupCount());
             CommitWitness witness = witnessFile.witness;
             var node = new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
             ClusterIdFile.writeClusterId(storage.disk(), config.cluster().clusterId());

@@ -26,6 +26,7 @@ public record ReplicaInventory(
         int nodeId,
         long uptimeMillis,
         long mapVersion,
+        int metadataShard,
         List<List<Integer>> votersByShard,
         List<Member> holders,
         List<Integer> removedIds,
@@ -69,7 +70,8 @@ public record ReplicaInventory(
                 nodeId,
                 uptimeMillis,
                 status.map().version(),
-                IntStream.rangeClosed(0, topology.getShardCount())
+                topology.getMetadataShard(),
+                IntStream.range(0, topology.getGroupCount())
                         .mapToObj(shard -> Arrays.stream(topology.getReplicas(shard))
                                 .boxed()
                                 .toList())

@@ -74,7 +74,7 @@ public record ResetPlan(
                 new TreeMap<>(),
                 new ArrayList<>(),
                 new TreeSet<>(),
-                votersByShard.size() - 1,
+                newest.metadataShard(),
                 mapReset,
                 computeTokenWaitMillis(inventories));
         for (int shard = 0; shard < votersByShard.size(); shard++) {

@@ -75,7 +75,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
     }
 
     private static boolean isMetadataOrder(ResetOrder order, ClusterMap map) {
-        return order.shard() == map.topology().getShardCount();
+        return order.shard() == map.topology().getMetadataShard();
     }
 
     private static byte[] encodeCommand(Command command) {

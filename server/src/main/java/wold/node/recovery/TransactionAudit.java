@@ -59,7 +59,14 @@ public final class TransactionAudit {
                         replicasByShard.merge(replica.shard(), replica, BinaryOperator.maxBy(ResetPlan.LOG_ORDER)));
         Map<Integer, Position> logEndsByShard = new HashMap<>();
         Set<Integer> emptyShards = Set.copyOf(plan.emptyShards());
-        for (int shard = 0; shard < plan.metadataShard(); shard++) {
+        int groupCount = inventories.stream()
+                .mapToInt(inventory -> inventory.votersByShard().size())
+                .max()
+                .orElseThrow();
+        for (int shard = 0; shard < groupCount; shard++) {
+            if (shard == plan.metadataShard()) {
+                continue;
+            }
             Replica replica = replicasByShard.get(shard);
             isTruncated |= replica == null && !emptyShards.contains(shard);
             if (sourceIdsByShard.containsKey(shard)) {

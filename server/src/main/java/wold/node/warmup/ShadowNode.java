@@ -62,7 +62,11 @@ final class ShadowNode implements Network, AutoCloseable {
         node = new Node(
                 identity,
                 ShadowCluster.SETTINGS,
-                new NodeEnvironment(contexts, this, storage, new CommitWitness(identity.shardCount() + 1)));
+                new NodeEnvironment(
+                        contexts,
+                        this,
+                        storage,
+                        new CommitWitness(identity.initialRanges().getGroupCount())));
         for (int i = 0; i < LOOP_COUNT; i++) {
             NodeLoop loop = node.getLoop(i);
             var api = new Api(loop.getContext(), loop.getDatabase(), loop.getCatalog(), new ArnScope("shadow", null));
@@ -108,7 +112,7 @@ final class ShadowNode implements Network, AutoCloseable {
         runTasks(storageTasks);
         if (isTickDue && !isBootstrapped) {
             isBootstrapped = loops.stream()
-                            .mapToInt(loop -> loop.components.getRaft().bootstrapShards(identity.shardCount() + 1))
+                            .mapToInt(loop -> loop.components.getRaft().bootstrapShards(_ -> true))
                             .sum()
                     == 0;
         }

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
+import wold.item.HashRange;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
@@ -58,11 +59,18 @@ public final class SnapshotHost implements MessageHandler {
             return;
         }
         int loopIndex = body.readVarint();
+        HashRange expectedRange = HashRange.readFrom(body);
         SnapshotRequest request = SnapshotCodec.readRequest(body);
         Consumer<SnapshotResult> sendReply = result -> transport.sendReply(senderId, loopIndex, requestId, result);
         LocalReplica replica = findReplica.apply(address);
         if (replica == null || replica.isObsolete()) {
             sendReply.accept(new SnapshotResult.NotLeader(PeerStatus.NO_NODE));
+            return;
+        }
+        // Equal ranges prove that the requests of a backup, through any gateways, cover each key once.
+        HashRange range = replica.getState().getRange();
+        if (!expectedRange.equals(range)) {
+            sendReply.accept(range == null ? SnapshotResult.Failure.UNAVAILABLE : SnapshotResult.Failure.WRONG_SHARD);
             return;
         }
         switch (request) {

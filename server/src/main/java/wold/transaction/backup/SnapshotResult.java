@@ -39,6 +39,8 @@ public sealed interface SnapshotResult {
     enum Failure implements SnapshotResult {
         /** A shard or replica did not answer in time. The call can be repeated, at any node. */
         UNAVAILABLE,
+        /** Between nodes only: the shard's range differs from that in the sender's range table. */
+        WRONG_SHARD,
         /** A snapshot with another token is open. */
         BUSY,
         /** The snapshot was released, or its lease ended. */

@@ -30,7 +30,9 @@ final class SnapshotTransport {
         callbackByRequestId.put(requestId, callback);
         if (nodeId != PeerStatus.NO_NODE) {
             ByteWriter writer = outbox.beginMessage(nodeId, shard, REQUEST_TYPE);
-            SnapshotCodec.writeRequest(writer.writeLong(requestId).writeVarint(services.context.loopIndex()), request);
+            writer.writeLong(requestId).writeVarint(services.context.loopIndex());
+            services.router.getRanges().getRange(shard).writeTo(writer);
+            SnapshotCodec.writeRequest(writer, request);
             outbox.endMessage();
         }
         services.timers.scheduleTask(
@@ -46,7 +48,13 @@ final class SnapshotTransport {
 
     void completeRequest(long requestId, SnapshotResult result) {
         Consumer<SnapshotResult> callback = callbackByRequestId.remove(requestId);
-        if (callback != null) {
+        if (callback == null) {
+            return;
+        }
+        if (result == SnapshotResult.Failure.WRONG_SHARD) {
+            services.refreshRanges.run();
+            callback.accept(SnapshotResult.Failure.UNAVAILABLE);
+        } else {
             callback.accept(result);
         }
     }

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -73,8 +74,8 @@ public interface Database {
     /** Reads up to {@code maxRows}, and about 1 MB, of one table. Answers Page. Descending only within one shard. */
     void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback);
 
-    default int getShardCount() {
-        return 1;
+    default ShardRanges getRanges() {
+        return ShardRanges.createEqual(1);
     }
 
     /** Samples every shard's rows of a table. Answers TableSize. */

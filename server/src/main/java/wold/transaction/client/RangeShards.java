@@ -2,26 +2,35 @@ package wold.transaction.client;
 
 import java.util.Arrays;
 import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
 
-/** The division of a range within one table among shards. */
-public record RangeShards(KeyRange range, int shardCount) {
-    public int getFirstShard() {
-        return KeyLayout.getShard(range.start(), shardCount);
+/** The division of a range within one table among shards. Part 0 contains the start of the range. */
+public record RangeShards(KeyRange range, ShardRanges table) {
+    public int getShard(int partIndex) {
+        return table.getShardOfRangeIndex(getFirstRangeIndex() + partIndex);
     }
 
-    /** Returns whether the range continues after {@code shard}. */
-    public boolean continuesAfter(int shard) {
-        return shard + 1 < shardCount && Arrays.compareUnsigned(getBound(shard + 1), range.end()) < 0;
+    /** Is negative for a shard before the range. */
+    public int getPartIndex(int shard) {
+        return table.getRangeIndex(shard) - getFirstRangeIndex();
     }
 
-    public KeyRange getPart(int shard) {
-        return new KeyRange(
-                shard == getFirstShard() ? range.start() : getBound(shard),
-                continuesAfter(shard) ? getBound(shard + 1) : range.end());
+    public boolean hasPart(int partIndex) {
+        return partIndex == 0
+                || (getFirstRangeIndex() + partIndex < table.getDataShardCount()
+                        && Arrays.compareUnsigned(getShardKeys(partIndex).start(), range.end()) < 0);
     }
 
-    private byte[] getBound(int shard) {
-        return KeyLayout.createBound(KeyLayout.getTableId(range.start()), shard, shardCount);
+    public KeyRange getPart(int partIndex) {
+        return table.getRange(getShard(partIndex)).intersectKeys(range);
+    }
+
+    private KeyRange getShardKeys(int partIndex) {
+        return table.getRange(getShard(partIndex)).createKeyRange(KeyLayout.getTableId(range.start()));
+    }
+
+    private int getFirstRangeIndex() {
+        return table.getRangeIndex(table.getShardOfKey(range.start()));
     }
 }

@@ -36,7 +36,7 @@ public final class RequestRouter {
     /** It is its own timer task. Ids are consecutive, so the table is walked in order. */
     private final class PendingRequest extends ChainedTable.Entry<PendingRequest> implements Runnable {
         final long id;
-        final int shard;
+        int shard;
 
         @Nullable
         Request request;
@@ -56,6 +56,10 @@ public final class RequestRouter {
         boolean outstanding;
         /** Whether a transmission before the last one may have been appended. */
         boolean mayHaveStarted;
+        /** Whether a shard has refused it as WRONG_SHARD, after which each transmission looks up its owner. */
+        boolean wasMisrouted;
+        /** Whether it was sent to more than one shard. */
+        boolean wasRerouted;
         /** Whether a leader has reported an attempt without an outcome for the token. */
         boolean hasUndecidedAttempt;
 
@@ -166,6 +170,10 @@ public final class RequestRouter {
         if (pending == null) {
             return;
         }
+        if (result instanceof Result.Refused refused && refused.cause() == Result.Cause.WRONG_SHARD) {
+            handleWrongShard(pending, refused);
+            return;
+        }
         contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
         if (result instanceof Result.Refused refused
                 && refused.cause() == Result.Cause.OLD_MAP
@@ -186,6 +194,27 @@ public final class RequestRouter {
         } else {
             completeRequest(pending, result, position);
         }
+    }
+
+    /** The next check resends the request. The owner has the record of any earlier transmission that applied. */
+    private void handleWrongShard(PendingRequest pending, Result.Refused refusal) {
+        services.refreshRanges.run();
+        if (RequestOwners.findOwner(router.getRanges(), Objects.requireNonNull(pending.request))
+                == RequestOwners.NO_OWNER) {
+            completeRequest(pending, refusal, null);
+            return;
+        }
+        pending.wasMisrouted = true;
+        // A shard refuses all transmissions alike, but a late refusal says nothing about the one to another shard.
+        pending.outstanding &= pending.wasRerouted && isWrite(pending.request);
+    }
+
+    private void rerouteRequest(PendingRequest pending) {
+        Request request = RequestOwners.adaptRequest(router.getRanges(), Objects.requireNonNull(pending.request));
+        int shard = RequestOwners.findOwner(router.getRanges(), request);
+        pending.wasRerouted |= shard != pending.shard;
+        pending.shard = shard;
+        pending.request = request;
     }
 
     public void handleRetry(int senderId, Message.Retry retry) {
@@ -370,6 +399,9 @@ public final class RequestRouter {
     }
 
     private void transmitRequest(PendingRequest pending) {
+        if (pending.wasMisrouted) {
+            rerouteRequest(pending);
+        }
         pending.targetId = router.getTarget(pending.shard);
         if (pending.request instanceof Request.Submit
                 && !contacts.tryAcquireTransmission(pending.shard, pending.targetId, services.timers.getNowMillis())) {

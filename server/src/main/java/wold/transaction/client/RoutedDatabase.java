@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
-import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
@@ -72,8 +72,7 @@ public final class RoutedDatabase implements Database {
     public void writeTransaction(
             Digest token, Digest payload, List<Operation> operations, long[] keyLocators, Consumer<Result> callback) {
 
-        sendRequest(
-                getTokenShard(token),
+        routeRequest(
                 new Request.Submit(
                         token,
                         payload,
@@ -87,57 +86,43 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void rejectTransaction(Digest token, Digest payload, List<Reason> reasons, Consumer<Result> callback) {
-        sendRequest(
-                getTokenShard(token),
-                new Request.Submit(token, payload, List.of(), new long[0], reasons, 0, resendContext),
-                callback);
+        routeRequest(new Request.Submit(token, payload, List.of(), new long[0], reasons, 0, resendContext), callback);
     }
 
     @Override
     public void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback) {
-        sendRequest(
-                getKeyShard(operation.key()),
-                new Request.Write(requestId, operation, requests.getRoundTripMillis(), resendContext),
-                callback);
+        routeRequest(new Request.Write(requestId, operation, requests.getRoundTripMillis(), resendContext), callback);
     }
 
     @Override
     public void readItems(List<byte[]> keys, boolean allowSubset, Consumer<Result> callback) {
-        int shard = getKeyShard(keys.getFirst());
-        var selection = new Request.Keys(keys, allowSubset);
-        boolean isOneShard = keys.size() == 1 || keys.stream().allMatch(key -> getKeyShard(key) == shard);
-        sendRequest(shard, isOneShard ? new Request.Read(selection) : new Request.ReadShards(selection), callback);
+        routeRequest(RequestOwners.createRead(getRanges(), new Request.Keys(keys, allowSubset)), callback);
     }
 
     @Override
-    public int getShardCount() {
-        return services.router.getShardCount();
+    public ShardRanges getRanges() {
+        return services.router.getRanges();
     }
 
     @Override
     public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
-        var shards = new RangeShards(range, services.router.getShardCount());
-        boolean isOneShard = !shards.continuesAfter(shards.getFirstShard());
-        var selection = new Request.Range(range, descending, maxRows, PAGE_BYTES, isOneShard);
-        sendRequest(
-                shards.getFirstShard(),
-                isOneShard ? new Request.Read(selection) : new Request.ReadShards(selection),
-                callback);
+        var selection = new Request.Range(range, descending, maxRows, PAGE_BYTES, true);
+        routeRequest(RequestOwners.createRead(getRanges(), selection), callback);
     }
 
     @Override
     public void estimateTableSize(int tableId, Consumer<Result> callback) {
-        new TableSizeEstimator(this, tableId, services.router.getShardCount(), callback).startEstimate();
+        new TableSizeEstimator(this, tableId, services.router.getRanges(), callback).startEstimate();
     }
 
     @Override
     public void describeTransaction(Digest token, Consumer<Result> callback) {
-        sendRequest(getTokenShard(token), new Request.Describe(token, resendContext), callback);
+        routeRequest(new Request.Describe(token, resendContext), callback);
     }
 
     @Override
     public void cancelTransaction(Digest token, Consumer<Result> callback) {
-        sendRequest(getTokenShard(token), new Request.Revoke(token, resendContext), callback);
+        routeRequest(new Request.Revoke(token, resendContext), callback);
     }
 
     @Override
@@ -165,11 +150,7 @@ public final class RoutedDatabase implements Database {
                 shard, request, arrivalMillis.getAsLong(), mapVersion, (result, _) -> callback.accept(result));
     }
 
-    private int getKeyShard(byte[] key) {
-        return KeyLayout.getShard(key, services.router.getShardCount());
-    }
-
-    private int getTokenShard(Digest token) {
-        return KeyLayout.getShardOfHash((int) (token.high() >>> Integer.SIZE), services.router.getShardCount());
+    private void routeRequest(Request request, Consumer<Result> callback) {
+        sendRequest(RequestOwners.findOwner(getRanges(), request), request, callback);
     }
 }

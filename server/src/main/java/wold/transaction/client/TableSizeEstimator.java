@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import wold.item.ShardRanges;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.Result.TableSize;
@@ -17,29 +18,31 @@ final class TableSizeEstimator {
     /** The estimate fails if no shard answers for this long, so that an unavailable shard does not delay its caller further. */
     private static final int STALL_TIMEOUT_MILLIS = 400;
 
-    private record ShardSample(int shard, int sampleCount) {}
+    private record ShardSample(int ordinal, int sampleCount) {}
 
     private final RoutedDatabase database;
     private final int tableId;
+    private final ShardRanges ranges;
     private final Consumer<Result> callback;
-    private final TableSize[] sizeByShard;
+    private final TableSize[] sizeByOrdinal;
     private final int firstSampleCount;
     private final ArrayDeque<ShardSample> unsentSamples = new ArrayDeque<>();
     private int sentCount;
     private int answeredCount;
     private boolean isFinished;
 
-    TableSizeEstimator(RoutedDatabase database, int tableId, int shardCount, Consumer<Result> callback) {
+    TableSizeEstimator(RoutedDatabase database, int tableId, ShardRanges ranges, Consumer<Result> callback) {
         this.database = database;
         this.tableId = tableId;
         this.callback = callback;
-        sizeByShard = new TableSize[shardCount];
-        firstSampleCount = Math.max(MIN_SHARD_SAMPLE_COUNT, TABLE_SAMPLE_COUNT / shardCount);
+        this.ranges = ranges;
+        sizeByOrdinal = new TableSize[ranges.getDataShardCount()];
+        firstSampleCount = Math.max(MIN_SHARD_SAMPLE_COUNT, TABLE_SAMPLE_COUNT / ranges.getDataShardCount());
     }
 
     void startEstimate() {
-        for (int shard = 0; shard < sizeByShard.length; shard++) {
-            unsentSamples.add(new ShardSample(shard, firstSampleCount));
+        for (int ordinal = 0; ordinal < sizeByOrdinal.length; ordinal++) {
+            unsentSamples.add(new ShardSample(ordinal, firstSampleCount));
         }
         sendRequests();
         scheduleTimeout();
@@ -61,19 +64,19 @@ final class TableSizeEstimator {
             ShardSample sample = unsentSamples.remove();
             sentCount++;
             database.sendRequest(
-                    sample.shard,
+                    ranges.getShardOfOrdinal(sample.ordinal),
                     new Request.EstimateSize(tableId, sample.sampleCount),
-                    result -> handleResult(sample.shard, result));
+                    result -> handleResult(sample.ordinal, result));
         }
     }
 
-    private void handleResult(int shard, Result result) {
+    private void handleResult(int ordinal, Result result) {
         if (!(result instanceof TableSize size)) {
             finishEstimate(result);
             return;
         }
-        sizeByShard[shard] = size;
-        if (++answeredCount == sizeByShard.length) {
+        sizeByOrdinal[ordinal] = size;
+        if (++answeredCount == sizeByOrdinal.length) {
             queueLargerSamples();
         }
         sendRequests();
@@ -87,16 +90,16 @@ final class TableSizeEstimator {
 
     private void queueLargerSamples() {
         long versionCount = Math.max(1, sumShards(TableSize::versionCount));
-        for (int shard = 0; shard < sizeByShard.length; shard++) {
-            int sampleCount = (int) (TABLE_SAMPLE_COUNT * sizeByShard[shard].versionCount() / versionCount);
+        for (int ordinal = 0; ordinal < sizeByOrdinal.length; ordinal++) {
+            int sampleCount = (int) (TABLE_SAMPLE_COUNT * sizeByOrdinal[ordinal].versionCount() / versionCount);
             if (sampleCount > 2 * firstSampleCount) {
-                unsentSamples.add(new ShardSample(shard, sampleCount));
+                unsentSamples.add(new ShardSample(ordinal, sampleCount));
             }
         }
     }
 
     private long sumShards(ToLongFunction<TableSize> getCount) {
-        return Arrays.stream(sizeByShard).mapToLong(getCount).sum();
+        return Arrays.stream(sizeByOrdinal).mapToLong(getCount).sum();
     }
 
     private void finishEstimate(Result result) {

@@ -201,6 +201,12 @@ public final class Coordinator {
                     decider.handleTimeout(attempt);
                 }
             }
+            case Message.RangeRefusal _ -> {
+                services.refreshRanges.run();
+                if (attempt != null && attempt.mayTimeOut()) {
+                    decider.handleTimeout(attempt);
+                }
+            }
             case Message.QueryAnswer answer -> {
                 if (attempt != null
                         && attempt.getPhase() == Attempt.Phase.RECOVERING

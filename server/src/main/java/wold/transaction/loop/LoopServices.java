@@ -53,6 +53,8 @@ public final class LoopServices {
 
     /** The sites' median wall time, or 0 while it is unknown. */
     public LongSupplier medianWallMillis = () -> 0;
+    /** Fetches the current range table for {@link #router}, after a shard has refused what it does not own. */
+    public Runnable refreshRanges = () -> {};
 
     public boolean hasRelays;
     /** Receives the sums of prefetching reads, which keeps the compiler from removing them. */

@@ -2,6 +2,7 @@ package wold.transaction.protocol;
 
 import java.util.List;
 import wold.item.Digest;
+import wold.item.HashRange;
 import wold.ledger.RecordOrigin;
 
 /**
@@ -53,6 +54,9 @@ public sealed interface Command {
     record FenceMap(long minMapVersion) implements Command {}
 
     record SetSnapshot(SnapshotState state) implements Command {}
+
+    /** The hashes of the keys and tokens that the shard owns from this entry on. */
+    record SetRange(HashRange range) implements Command {}
 
     /** The state of a vote. It leaves PENDING once. */
     enum Resolution {

@@ -26,7 +26,8 @@ public final class CommandCodec {
         SET_SNAPSHOT,
         FENCE_MAP,
         SET_TABLE_HIDDEN,
-        SET_DATE_LIMIT
+        SET_DATE_LIMIT,
+        SET_RANGE
     }
 
     private static final Type[] TYPES = Type.values();
@@ -89,6 +90,7 @@ public final class CommandCodec {
                 writeType(writer, Type.SET_DATE_LIMIT).writeVarint(limit.limitSeconds());
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Command.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
+            case Command.SetRange entry -> entry.range().writeTo(writeType(writer, Type.SET_RANGE));
             case Command.SetSnapshot snapshot -> snapshot.state().writeTo(writeType(writer, Type.SET_SNAPSHOT));
         }
     }

@@ -175,6 +175,9 @@ public sealed interface Message {
     /** Answers a Prepare without a vote, because the participant's leader or quorum has no disk space. */
     record SpaceRefusal(Position attempt, int participantShard) implements ParticipantMessage {}
 
+    /** Answers a Prepare without a vote, because the participant does not own one of its keys. */
+    record RangeRefusal(Position attempt, int participantShard) implements ParticipantMessage {}
+
     record FinalizeAcknowledgement(Position attempt, int participantShard) implements ParticipantMessage {}
 
     /** The participant's vote, or none, after a fence at {@code queryTerm} has committed. */

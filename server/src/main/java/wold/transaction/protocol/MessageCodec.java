@@ -43,7 +43,8 @@ public final class MessageCodec {
         CONDITIONAL_COMMIT,
         OUTCOME_QUERY,
         NOTICE_QUERY,
-        OUTCOME_PENDING
+        OUTCOME_PENDING,
+        RANGE_REFUSAL
     }
 
     // The flags of a Prepare.
@@ -125,6 +126,9 @@ public final class MessageCodec {
             }
             case Message.SpaceRefusal refusal ->
                 beginMessage(nodeId, address, Type.SPACE_REFUSAL, refusal.attempt())
+                        .writeVarint(refusal.participantShard());
+            case Message.RangeRefusal refusal ->
+                beginMessage(nodeId, address, Type.RANGE_REFUSAL, refusal.attempt())
                         .writeVarint(refusal.participantShard());
             case Message.SizeReport report ->
                 beginMessage(nodeId, address, Type.SIZE_REPORT, report.attempt())
@@ -256,6 +260,7 @@ public final class MessageCodec {
             case DELEGATION_REQUEST ->
                 new Message.DelegationRequest(readPosition(reader), readPosition(reader), reader.readVarint());
             case SPACE_REFUSAL -> new Message.SpaceRefusal(readPosition(reader), reader.readVarint());
+            case RANGE_REFUSAL -> new Message.RangeRefusal(readPosition(reader), reader.readVarint());
             case SIZE_REPORT -> new Message.SizeReport(readPosition(reader), reader.readVarint(), reader.readVarint());
             case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
             case CONDITIONAL_COMMIT ->

@@ -86,6 +86,14 @@ public sealed interface Request {
     /** The items that a read covers. */
     sealed interface Selection {
         boolean coversKey(byte[] key);
+
+        /** Its shard runs the read. */
+        default byte[] getFirstKey() {
+            return switch (this) {
+                case Keys keys -> keys.keys().getFirst();
+                case Range range -> range.range().start();
+            };
+        }
     }
 
     record Keys(List<byte[]> keys, boolean allowSubset) implements Selection {

@@ -150,6 +150,8 @@ public sealed interface Result {
         /** Between nodes only: the cluster map that authorized the request is older than the shard's fence. */
         OLD_MAP,
         /** A majority of the sites is reachable, but no leader answered the read or accepted the write in time. */
-        TIMEOUT
+        TIMEOUT,
+        /** Between nodes only: the shard does not own the token or a key, so the sender's range table is outdated. */
+        WRONG_SHARD
     }
 }

@@ -64,11 +64,11 @@ final class MultiShardScan {
         this.selection = selection;
         this.caller = caller;
         this.reservation = reservation;
-        shards = new RangeShards(selection.range(), services.router.getShardCount());
+        shards = new RangeShards(selection.range(), services.router.getRanges());
     }
 
     void startScan(boolean isFirstShardBusy) {
-        busyShard = isFirstShardBusy ? shards.getFirstShard() : NO_SHARD;
+        busyShard = isFirstShardBusy ? shards.getShard(0) : NO_SHARD;
         startRound();
     }
 
@@ -83,11 +83,10 @@ final class MultiShardScan {
     }
 
     private void addParts(int maxCount) {
-        int shard = shards.getFirstShard() + parts.size();
-        int endShard = shard + maxCount;
-        do {
-            parts.add(new ReadRound.Part(shard, selection, 0));
-        } while (shards.continuesAfter(shard) && ++shard < endShard);
+        int endIndex = parts.size() + maxCount;
+        while (parts.size() < endIndex && shards.hasPart(parts.size())) {
+            parts.add(new ReadRound.Part(shards.getShard(parts.size()), selection, 0));
+        }
     }
 
     /** Collects the parts that the page can reach, until it is full or has no further shard. */
@@ -120,7 +119,7 @@ final class MultiShardScan {
         }
         if (!incompleteParts.isEmpty()) {
             requestParts(round, incompleteParts, sharedCapacity, () -> collectParts(round));
-        } else if (!hasEnded && shards.continuesAfter(parts.getLast().shard)) {
+        } else if (!hasEnded && shards.hasPart(parts.size())) {
             addParts(estimateWindowSize(capacity));
             collectParts(round);
         } else {
@@ -162,16 +161,17 @@ final class MultiShardScan {
         List<ReadRound.Part> newParts = new ArrayList<>();
         for (ReadRound.Part oldPart : oldParts) {
             int shard = oldPart.shard;
+            int partIndex = shards.getPartIndex(shard);
             int knownBytes = oldPart.result instanceof Result.Sizes sizes
                     ? sizes.byteCounts().getFirst()
                     : 0;
             var part = new ReadRound.Part(
                     shard,
                     new Request.Range(
-                            shards.getPart(shard), false, capacity.rowCount(), shareBytes, shard == busyShard),
+                            shards.getPart(partIndex), false, capacity.rowCount(), shareBytes, shard == busyShard),
                     isAlone ? Integer.MAX_VALUE : shareBytes + knownBytes + LAST_ROW_BYTES);
             part.collectedLast = isAlone;
-            parts.set(shard - shards.getFirstShard(), part);
+            parts.set(partIndex, part);
             newParts.add(part);
         }
         round.collectParts(newParts, refusal -> {
@@ -198,7 +198,7 @@ final class MultiShardScan {
         }
         List<Row> rows = selection.limitRows(validRows);
         if (exhaustedCount == parts.size()) {
-            boolean exhausted = rows.size() == validRows.size() && !shards.continuesAfter(parts.getLast().shard);
+            boolean exhausted = rows.size() == validRows.size() && !shards.hasPart(parts.size());
             reservation.finishRead(new Result.Page(rows, exhausted));
         } else if (selection.isFilledBy(rows) || !prepareRetry(parts.get(exhaustedCount), rows)) {
             reservation.finishRead(new Result.Page(rows, false));
@@ -236,8 +236,8 @@ final class MultiShardScan {
                         rows.getLast().key(),
                         0,
                         KeyLayout.PREFIX_BYTES)
-                && failedPart.shard != shards.getFirstShard();
-        busyShard = shards.getFirstShard();
+                && failedPart.shard != shards.getShard(0);
+        busyShard = shards.getShard(0);
         return isLeavingPartition;
     }
 }

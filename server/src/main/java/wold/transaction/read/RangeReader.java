@@ -7,7 +7,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wold.item.Items;
 import wold.runtime.KeyRange;
-import wold.transaction.client.RangeShards;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.Mark;
@@ -50,7 +49,7 @@ final class RangeReader {
 
     /** Reads a range of several shards, of which {@code leader} has the first. A page that ends there needs no rounds. */
     void scanShards(ShardLeader leader, Caller caller, Request.Range range) {
-        KeyRange firstKeys = new RangeShards(range.range(), services.router.getShardCount()).getPart(leader.shard);
+        KeyRange firstKeys = leader.range.intersectKeys(range.range());
         var firstPart = new Request.Range(firstKeys, false, range.maxRows(), range.maxBytes(), true);
         var read = new ShardRead(context, leader, caller, firstPart, null, result -> {
             Result.Page page = (Result.Page) result;

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import wold.item.Items;
-import wold.item.KeyLayout;
 import wold.load.Refusal;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
@@ -60,10 +59,7 @@ public final class ShardReader {
             leader.sendReply(caller, new Result.Refused(refusal));
             return;
         }
-        int shardCount = services.router.getShardCount();
-        var range = new KeyRange(
-                KeyLayout.createBound(request.tableId(), leader.shard, shardCount),
-                KeyLayout.createBound(request.tableId(), leader.shard + 1, shardCount));
+        KeyRange range = leader.range.createKeyRange(request.tableId());
         var estimate = new SizeEstimate(
                 request.sampleCount(), services.context.random().nextLong(), Items::getSize);
         leader.store.estimateSize(

@@ -1,11 +1,14 @@
 package wold.transaction.replica;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
+import wold.item.Digest;
+import wold.item.HashRange;
 import wold.item.KeyLayout;
 import wold.ledger.TokenLedger;
 import wold.raft.Replica;
@@ -34,6 +37,7 @@ public final class ShardLeader extends LeaderLog {
     public final TokenLedger ledger;
     public final LeaderSnapshot snapshot;
     public final DateLimitWriter dateLimit;
+    public final HashRange range;
     /** The attempts whose End is not yet appended. */
     public final SweepList<Attempt> attempts = new SweepList<>();
     /** The votes that are not yet dropped, and the votes and plain writes whose items the store lacks. */
@@ -63,6 +67,9 @@ public final class ShardLeader extends LeaderLog {
 
     private final HiddenTables hiddenTables = new HiddenTables();
     private final Consumer<ShardLeader> scheduleSweep;
+    // Copies of the bounds of range, which save a cache miss for each message.
+    private final long startHash;
+    private final long endHash;
     private long minMapVersion;
     private long highestFenceTerm;
     private int highestDroppedTableId;
@@ -72,6 +79,11 @@ public final class ShardLeader extends LeaderLog {
         this.state = state;
         this.scheduleSweep = scheduleSweep;
         store = state.getStore();
+        // A shard without a logged range is new, was reset, or has data of an earlier release.
+        range = Objects.requireNonNullElseGet(
+                state.getRange(), () -> services.router.getRanges().getRange(shard));
+        startHash = range.start();
+        endHash = range.end();
         ledger = state.getLedger();
         dateLimit = new DateLimitWriter(this, services, ledger.getDateFloor());
         snapshot = new LeaderSnapshot(this, services, state.getSnapshot());
@@ -94,6 +106,20 @@ public final class ShardLeader extends LeaderLog {
     /** Returns the epoch of the latest snapshot if the entry at {@code index} follows its cut, and otherwise 0. */
     public int getEpoch(long index) {
         return snapshot.getEpoch(index);
+    }
+
+    public boolean ownsToken(Digest token) {
+        return ownsHash(KeyLayout.getTokenHash(token));
+    }
+
+    public boolean ownsKey(byte[] key) {
+        long prefix = KeyLayout.getPrefix(key);
+        return KeyLayout.isMetadataPrefix(prefix) ? range.equals(HashRange.EMPTY) : ownsHash((int) prefix);
+    }
+
+    private boolean ownsHash(int hash) {
+        long unsignedHash = Integer.toUnsignedLong(hash);
+        return unsignedHash >= startHash && unsignedHash < endHash;
     }
 
     public void addAttempt(Attempt attempt) {

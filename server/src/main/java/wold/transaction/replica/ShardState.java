@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
+import wold.item.HashRange;
 import wold.item.KeyLayout;
 import wold.ledger.TokenLedger;
 import wold.runtime.Invariants;
@@ -41,6 +42,7 @@ public final class ShardState {
     private final ShardStore store;
     private final TokenLedger ledger;
     private final AppliedSnapshot snapshot;
+    private final AppliedRange range;
     private final RetainedEntries entries = new RetainedEntries();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
@@ -60,6 +62,7 @@ public final class ShardState {
         this.store = store;
         this.ledger = ledger;
         snapshot = new AppliedSnapshot(store);
+        range = new AppliedRange(store);
     }
 
     public ShardStore getStore() {
@@ -72,6 +75,11 @@ public final class ShardState {
 
     public AppliedSnapshot getSnapshot() {
         return snapshot;
+    }
+
+    /** Returns null until the entry of the first leader with data format 4 is applied. */
+    public @Nullable HashRange getRange() {
+        return range.getRange();
     }
 
     public int getAttemptCount() {
@@ -198,6 +206,7 @@ public final class ShardState {
             case SET_DATE_LIMIT -> ledger.setDateLimitSeconds(command.readVarlong());
             case DROP_TABLE -> dropTable(command.readVarint());
             case FENCE_MAP -> minMapVersion = Math.max(minMapVersion, command.readVarlong());
+            case SET_RANGE -> range.applyRange(command);
             case SET_SNAPSHOT -> snapshot.applyState(command);
         }
     }
@@ -224,7 +233,11 @@ public final class ShardState {
     }
 
     public void loadState(Runnable onLoaded) {
-        snapshot.loadState(() -> loadStateRow(onLoaded));
+        range.loadRange(() -> {
+            if (!closed) {
+                snapshot.loadState(() -> loadStateRow(onLoaded));
+            }
+        });
     }
 
     private void loadStateRow(Runnable onLoaded) {

@@ -45,7 +45,7 @@ class NodeConfigTest {
         NodeConfig config = readConfig(NODE, CLUSTER);
         assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
         assertThat(config.getMarkerFile()).hasToString("/dev/shm/wold-test-1.marker");
-        assertThat(config.identity().shardCount()).isEqualTo(1024);
+        assertThat(config.identity().initialRanges().getDataShardCount()).isEqualTo(1024);
         assertThat(config.cluster().getDelayNanosBySite("a")).hasSize(1).containsEntry("b", 20_000_000L);
         assertThat(config.toString()).doesNotContain("hunter2");
     }

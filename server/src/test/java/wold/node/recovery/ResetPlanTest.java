@@ -55,6 +55,7 @@ class ResetPlanTest {
                                 replica.nodeId(),
                                 0,
                                 1,
+                                0,
                                 List.of(RUNNING_IDS),
                                 createMembers(RUNNING_IDS),
                                 List.of(),
@@ -74,7 +75,7 @@ class ResetPlanTest {
     private static List<ReplicaInventory> createInventories(List<Integer> holderIds, List<Integer> removedIds) {
         return RUNNING_IDS.stream()
                 .map(nodeId -> new ReplicaInventory(
-                        nodeId, 0, 1, List.of(RUNNING_IDS), createMembers(holderIds), removedIds, List.of()))
+                        nodeId, 0, 1, 0, List.of(RUNNING_IDS), createMembers(holderIds), removedIds, List.of()))
                 .toList();
     }
 }

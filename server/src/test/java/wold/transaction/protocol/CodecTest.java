@@ -11,6 +11,7 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
 import wold.item.Digest;
+import wold.item.HashRange;
 import wold.item.RestorePoint;
 import wold.ledger.RecordOrigin;
 import wold.load.Refusal;
@@ -109,6 +110,7 @@ class CodecTest {
                     new Message.Delegation(VOTE, 3)),
             new Message.DelegationRequest(ATTEMPT, VOTE, 17),
             new Message.SpaceRefusal(ATTEMPT, 3),
+            new Message.RangeRefusal(ATTEMPT, 3),
             new Message.SizeReport(ATTEMPT, 3, 9_000),
             new Message.Deferral(ATTEMPT, 5, 1_001),
             new Message.ConditionalCommit(ATTEMPT, VOTE, 3),
@@ -188,6 +190,7 @@ class CodecTest {
                 new Command.AdvanceClock(5),
                 new Command.SetClockOffset(1L << 36),
                 new Command.SetSnapshot(new SnapshotState(TOKEN, 7, SnapshotState.Phase.CUT, 8, 9)),
+                new Command.SetRange(new HashRange(7, HashRange.HASH_COUNT)),
                 new Command.FenceMap(1L << 40),
                 new Command.SetDateLimit(1L << 33),
                 new Command.SetTableHidden(6, true, 1L << 40),
@@ -217,6 +220,7 @@ class CodecTest {
             case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
             case SET_SNAPSHOT -> new Command.SetSnapshot(SnapshotState.readFrom(reader));
             case SET_DATE_LIMIT -> new Command.SetDateLimit(reader.readVarlong());
+            case SET_RANGE -> new Command.SetRange(HashRange.readFrom(reader));
             case FENCE_MAP -> new Command.FenceMap(reader.readVarlong());
             case SET_TABLE_HIDDEN -> CommandCodec.readSetTableHidden(reader);
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());

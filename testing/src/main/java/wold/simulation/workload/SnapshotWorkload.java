@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import wold.history.Event;
 import wold.history.ItemState;
 import wold.item.Digest;
-import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
@@ -125,12 +124,12 @@ public final class SnapshotWorkload {
                 scheduler.recordEvent("snapshot.abandoned", epoch);
                 onEnd.accept(false);
             } else {
-                readPage(shard, KeyLayout.createBound(table.id(), shard, shardCount));
+                readPage(shard, createKeyRange(shard).start());
             }
         }
 
         private void readPage(int shard, byte[] startKey) {
-            var range = new KeyRange(startKey, KeyLayout.createBound(table.id(), shard + 1, shardCount));
+            var range = new KeyRange(startKey, createKeyRange(shard).end());
             int maxRows = (int) scheduler.drawLogUniform(1, 100);
             repeatCall((snapshots, answer) -> snapshots.readPage(epoch, range, maxRows, answer), result -> {
                 if (!(result instanceof SnapshotResult.Page page)) {
@@ -146,6 +145,12 @@ public final class SnapshotWorkload {
                             _ -> readShard(shard + 1));
                 }
             });
+        }
+
+        private KeyRange createKeyRange(int ordinal) {
+            return cluster.ranges
+                    .getRange(cluster.ranges.getShardOfOrdinal(ordinal))
+                    .createKeyRange(table.id());
         }
 
         private void addItem(KeyRange range, byte[] item) {

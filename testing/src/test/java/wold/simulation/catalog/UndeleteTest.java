@@ -165,7 +165,7 @@ class UndeleteTest {
     private void hideTable(int internalId, long mapVersion) {
         SimulatedLoop loop = scenario.cluster.listLoops().getFirst();
         List<Result> results = new ArrayList<>();
-        for (int shard = 0; shard < loop.getNodeLoop().getDatabase().getShardCount(); shard++) {
+        for (int shard = 0; shard < loop.getNodeLoop().getDatabase().getRanges().getDataShardCount(); shard++) {
             int target = shard;
             scenario.cluster.connectClient(
                     0,

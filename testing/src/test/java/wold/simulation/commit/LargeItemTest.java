@@ -23,6 +23,7 @@ import wold.item.Digest;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
@@ -159,7 +160,8 @@ class LargeItemTest {
     @Test
     void excludesReplacedValuesFromTheReadLimit() {
         List<Integer> ids = listIds(36, SHARD_COUNT).stream()
-                .filter(id -> KeyLayout.getShard(encodeKey(id), SHARD_COUNT) == Scenario.REMOTE_SHARD)
+                .filter(id ->
+                        ShardRanges.createEqual(SHARD_COUNT).getShardOfKey(encodeKey(id)) == Scenario.REMOTE_SHARD)
                 .collect(Collectors.toCollection(ArrayList::new));
         commitTransaction(ids.subList(0, 6).stream().map(this::createPut).toList());
         scenario.simulation.waitUntilQuiescent();
@@ -343,7 +345,7 @@ class LargeItemTest {
     private List<Integer> listIds(int count, int shardCount) {
         List<Integer> ids = new ArrayList<>();
         for (int id = 0; ids.size() < count; id++) {
-            if (KeyLayout.getShard(encodeKey(id), SHARD_COUNT) == ids.size() % shardCount) {
+            if (ShardRanges.createEqual(SHARD_COUNT).getShardOfKey(encodeKey(id)) == ids.size() % shardCount) {
                 ids.add(id);
             }
         }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.history.Mutation;
 import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
 import wold.simulation.ItemModel;
@@ -98,7 +99,8 @@ class BusyRangeReadTest {
 
     @Test
     void reachesTheNextPartitionOfTheShardDuringAppends() {
-        String nextKey = Stream.generate(() -> scenario.createKey(table, KeyLayout.getShard(partition.start(), 3)))
+        String nextKey = Stream.generate(() ->
+                        scenario.createKey(table, ShardRanges.createEqual(3).getShardOfKey(partition.start())))
                 .filter(key -> Arrays.compareUnsigned(scenario.client.model.getEncodedKey(key), partition.end()) > 0)
                 .findFirst()
                 .orElseThrow();

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wold.history.WriteRequest;
-import wold.item.KeyLayout;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.node.Node;
 import wold.routing.NodeEntry;
@@ -111,7 +111,7 @@ class LargeClusterTest {
                 "formed " + (scheduler.getNanos() - START_SPREAD_NANOS) / MILLISECOND + " ms after the last start");
         for (int index = 0, keyCount = 0; keyCount < SHARD_COUNT; index++) {
             String key = simulation.client.model.addKey(table, "item-" + index, 0);
-            int shard = KeyLayout.getShard(simulation.client.model.getEncodedKey(key), SHARD_COUNT);
+            int shard = ShardRanges.createEqual(SHARD_COUNT).getShardOfKey(simulation.client.model.getEncodedKey(key));
             if (keyByShard[shard] == null) {
                 keyByShard[shard] = key;
                 keyCount++;

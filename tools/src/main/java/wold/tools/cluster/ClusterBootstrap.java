@@ -76,9 +76,8 @@ public final class ClusterBootstrap {
         } catch (IOException _) {
             return false;
         }
-        int metadataShard = inventory.votersByShard().size() - 1;
         List<ReplicaInventory.Replica> replicas = inventory.replicas().stream()
-                .filter(replica -> replica.shard() != metadataShard)
+                .filter(replica -> replica.shard() != inventory.metadataShard())
                 .toList();
         // The node caches its report, which can therefore precede the orders of this run.
         if (isResumed && replicas.stream().anyMatch(replica -> replica.waitReason() == WaitReason.BOOTSTRAP)) {

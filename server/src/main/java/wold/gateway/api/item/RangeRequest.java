@@ -129,17 +129,16 @@ public final class RangeRequest {
     }
 
     private KeyRange limitShardCount(KeyRange range) {
-        var shards = new RangeShards(range, call.getDatabase().getShardCount());
-        int lastShard = shards.getFirstShard() + MAX_PAGE_SHARD_COUNT - 1;
-        if (!shards.continuesAfter(lastShard)) {
+        var shards = new RangeShards(range, call.getDatabase().getRanges());
+        if (!shards.hasPart(MAX_PAGE_SHARD_COUNT)) {
             return range;
         }
         // At least one in 32 keys hashes to the second half of these shards.
         for (int number = 0; ; number++) {
             byte[] attributes = schema.createNumericKey(number);
             byte[] key = schema.encodeKey(attributes);
-            int shard = KeyLayout.getShard(key, shards.shardCount());
-            if (shard <= lastShard && shard > lastShard - MAX_PAGE_SHARD_COUNT / 2) {
+            int partIndex = shards.getPartIndex(shards.table().getShardOfKey(key));
+            if (partIndex < MAX_PAGE_SHARD_COUNT && partIndex >= MAX_PAGE_SHARD_COUNT / 2) {
                 pageEndAttributes = attributes;
                 return new KeyRange(range.start(), KeyRange.getSuccessor(key));
             }

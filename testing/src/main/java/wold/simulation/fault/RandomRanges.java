@@ -1,0 +1,64 @@
+package wold.simulation.fault;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import wold.item.HashRange;
+import wold.item.ShardRanges;
+import wold.simulation.Scheduler;
+import wold.simulation.SimulatedCluster;
+import wold.simulation.SimulatedLoop;
+
+/** Draws the range tables of the odd seeds. The even seeds have the equal ranges of a new cluster. */
+public final class RandomRanges {
+    private final boolean isEnabled;
+    private final SplittableRandom random;
+
+    public RandomRanges(long seed) {
+        isEnabled = seed % 2 != 0;
+        random = new SplittableRandom(seed).split();
+    }
+
+    public ShardRanges drawInitialRanges(int shardCount) {
+        return isEnabled ? drawRanges(shardCount, random.nextInt(shardCount + 1)) : ShardRanges.createEqual(shardCount);
+    }
+
+    /** Until {@code endNanos}, gives random loops a wrong table, which each keeps until a shard refuses it or the map changes. */
+    public void scheduleWrongTables(SimulatedCluster cluster, long endNanos) {
+        long delayNanos = random.nextLong(2 * Scheduler.SECOND);
+        if (!isEnabled || cluster.scheduler.getNanos() + delayNanos > endNanos) {
+            return;
+        }
+        cluster.scheduler.scheduleTask(delayNanos, () -> {
+            ShardRanges ranges = drawRanges(cluster.ranges.getDataShardCount(), cluster.ranges.getMetadataShard());
+            cluster.scheduler.recordEvent("fault.WRONG_RANGES", ranges);
+            cluster.listLoops().stream().filter(_ -> random.nextInt(4) == 0).forEach(loop -> setRanges(loop, ranges));
+            scheduleWrongTables(cluster, endNanos);
+        });
+    }
+
+    public static void setRanges(SimulatedLoop loop, ShardRanges ranges) {
+        loop.execute(() -> loop.getNodeLoop()
+                .getRouter()
+                .setTopology(
+                        loop.getNodeLoop().getMembership().getMap().topology().withRanges(ranges)));
+    }
+
+    private ShardRanges drawRanges(int shardCount, int metadataShard) {
+        List<Integer> shards = new ArrayList<>(IntStream.rangeClosed(0, shardCount)
+                .filter(shard -> shard != metadataShard)
+                .boxed()
+                .toList());
+        Collections.shuffle(shards, random);
+        long[] startHashes = LongStream.iterate(0, _ -> random.nextLong(HashRange.HASH_COUNT))
+                .distinct()
+                .limit(shardCount)
+                .sorted()
+                .toArray();
+        return new ShardRanges(
+                startHashes, shards.stream().mapToInt(Integer::intValue).toArray(), metadataShard);
+    }
+}
