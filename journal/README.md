@@ -33,6 +33,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 ## Hot items
 
 - [leader-site](leader-site.md): All leaders are in one site, so that a mark lasts one round trip.
+- [site-entries](site-entries.md): Each site's slot, leader priority and capacity are in the map.
 - [retry-slots](retry-slots.md): A rejected writer is told when to retry.
 - [retry-jitter](retry-jitter.md): On a network with jitter, deferrals are longer and urgent writers skip them.
 - [priority-path](priority-path.md): The vote on an item with a backlog waits for no loop period or frame budget.
@@ -83,6 +84,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [link-threads](link-threads.md): Separate threads compress, encrypt and send the loops' frames.
 - [loop-cycle](loop-cycle.md): A busy node reads its links, runs its loops, sends and syncs in one cycle.
 - [shard-count](shard-count.md): A new cluster has 120 shards for every four nodes of a site.
+- [range-table](range-table.md): The map stores the ranges, each shard checks ownership, and a design for splits.
 - [compiler-cost](compiler-cost.md): Less inlining halves the optimizing compiler's work.
 
 ## Many machines
