@@ -44,6 +44,9 @@ final class LegacyParameters {
     /** A lower bound of the size of the names and values. */
     private int substitutionBytes;
 
+    /** Separates the generated placeholders from those of the request's own expressions. */
+    private String placeholderPrefix = "";
+
     private enum ConditionalOperator {
         OR,
         AND
@@ -67,6 +70,11 @@ final class LegacyParameters {
 
     /** Sets the expressions and placeholders of {@code target}, whose request has the {@code present} members. */
     void translateInto(Parameters target, List<Parameter> present) {
+        if (present.stream().filter(LEGACY::contains).allMatch(Parameter.KEY_CONDITIONS::equals)
+                && target.keyCondition == null && (target.filter != null || target.projection != null)) {
+            addKeyConditions(target);
+            return;
+        }
         rejectExpressions(present);
         if (conditionalOperator != null
                 && getConditions(Parameter.EXPECTED).isEmpty()
@@ -74,12 +82,7 @@ final class LegacyParameters {
                 && getConditions(Parameter.SCAN_FILTER).isEmpty()) {
             throw new ValidationException("ConditionalOperator cannot be used without Filter or Expected");
         }
-        for (LegacyCondition condition : getConditions(Parameter.KEY_CONDITIONS).values()) {
-            if (!condition.operator().isKeyOperator()) {
-                throw new ValidationException("Attempted conditional constraint is not an indexable operation");
-            }
-        }
-        target.keyCondition = translateConditions(Parameter.KEY_CONDITIONS);
+        target.keyCondition = translateKeyConditions();
         target.condition = translateConditions(Parameter.EXPECTED);
         target.filter = translateConditions(
                 present.contains(Parameter.QUERY_FILTER) ? Parameter.QUERY_FILTER : Parameter.SCAN_FILTER);
@@ -89,6 +92,43 @@ final class LegacyParameters {
         target.dialect = Dialect.TRANSLATED;
         target.names = nameByPlaceholder.isEmpty() ? null : Items.encode(nameByPlaceholder);
         target.values = valueByPlaceholder.isEmpty() ? null : Items.encode(valueByPlaceholder);
+    }
+
+    /** KeyConditions is the one legacy parameter that may accompany expressions. */
+    private void addKeyConditions(Parameters target) {
+        placeholderPrefix = "KeyConditions_";
+        for (String reserved : List.of("#" + placeholderPrefix, ":" + placeholderPrefix)) {
+            if ((target.filter + " " + target.projection).contains(reserved)) {
+                throw new ValidationException("With KeyConditions, no placeholder may start with " + reserved);
+            }
+        }
+        target.keyCondition = translateKeyConditions();
+        target.names = mergePlaceholders(target.names, nameByPlaceholder, Parameter.NAMES);
+        target.values = mergePlaceholders(target.values, valueByPlaceholder, Parameter.VALUES);
+    }
+
+    private static byte[] mergePlaceholders(byte @Nullable [] requested, Map<String, ?> generated, Parameter parameter) {
+        Map<String, Object> merged = new HashMap<>();
+        if (requested != null) {
+            if (Items.isEmpty(requested)) {
+                throw new ValidationException(parameter.getMemberName() + " must not be empty");
+            }
+            Value map = Value.wrap(requested);
+            for (Value name = map.getFirstChild(); name != null; name = map.getNextChild(name.getMemberValue())) {
+                merged.put(name.getString(), name.getMemberValue());
+            }
+        }
+        merged.putAll(generated);
+        return Items.encode(merged);
+    }
+
+    private @Nullable String translateKeyConditions() {
+        for (LegacyCondition condition : getConditions(Parameter.KEY_CONDITIONS).values()) {
+            if (!condition.operator().isKeyOperator()) {
+                throw new ValidationException("Attempted conditional constraint is not an indexable operation");
+            }
+        }
+        return translateConditions(Parameter.KEY_CONDITIONS);
     }
 
     private static byte[] encodeStrings(List<String> strings) {
@@ -200,8 +240,8 @@ final class LegacyParameters {
         return addPlaceholder(":", valueByPlaceholder, value);
     }
 
-    private static <T> String addPlaceholder(String prefix, Map<String, T> substitutions, T substitution) {
-        String placeholder = prefix + Integer.toString(substitutions.size(), Character.MAX_RADIX);
+    private <T> String addPlaceholder(String prefix, Map<String, T> substitutions, T substitution) {
+        String placeholder = prefix + placeholderPrefix + Integer.toString(substitutions.size(), Character.MAX_RADIX);
         substitutions.put(placeholder, substitution);
         return placeholder;
     }
