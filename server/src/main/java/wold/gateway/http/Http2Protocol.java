@@ -147,6 +147,11 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     }
 
     @Override
+    public boolean hasCompleteRequests() {
+        return streams.hasCompleteRequests();
+    }
+
+    @Override
     public void expireRequests(long cutoffNanos) {
         streams.expireStreams(cutoffNanos);
     }

@@ -29,6 +29,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Streamed bodies advance only while the unsent output is below this size. */
     static final int MAX_STREAMED_OUTPUT_BYTES = 192 << 10;
 
+    final CloseNotifyDelayer closeNotifyDelayer = new CloseNotifyDelayer(this::isResponseDue);
+
     private final HttpServer server;
     private final Channel channel;
     private final ConnectionStamp stamp;
@@ -212,9 +214,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             protocol.flush();
         }
         updateBackpressure();
+        closeNotifyDelayer.deliverIfAnswered();
         if (inputEnded && isStarted && !isInputDeferred) {
             closeIfAnswered();
         }
+    }
+
+    private boolean isResponseDue() {
+        boolean isDue = isInputDeferred || flushScheduled || unsentBytes > 0 || (protocol != null && protocol.hasCompleteRequests());
+        // A flush after the last write asks again.
+        flushesAfterWrite |= isDue;
+        return isDue;
     }
 
     private void flushIfInputEnded() {
