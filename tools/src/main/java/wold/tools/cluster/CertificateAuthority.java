@@ -151,11 +151,15 @@ final class CertificateAuthority {
             boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
             var names = new GeneralNamesBuilder()
                     .addName(new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host));
+            if (NetUtil.isValidIpV4Address(host)) {
+                // From version 3.5, HAProxy compares an address only with the DNS names.
+                names.addName(new GeneralName(GeneralName.dNSName, host));
+            }
             for (int nodeId : nodeIds) {
                 names.addName(
                         new GeneralName(GeneralName.uniformResourceIdentifier, CertificateNames.formatNodeUri(nodeId)));
             }
-            // HAProxy compares an address only with the common name, which is too short for some DNS names.
+            // Earlier versions also compare it with the common name, which is too short for some DNS names.
             X500Name subject = new X500Name("CN=" + (isAddress ? host : "Wold node"));
             X509v3CertificateBuilder builder = createBuilder(authority.getSubject(), subject, keys, validity)
                     .addExtension(Extension.subjectAlternativeName, false, names.build())
