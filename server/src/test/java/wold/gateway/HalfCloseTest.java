@@ -71,10 +71,17 @@ class HalfCloseTest {
     @Test
     void sendsAResponseThatExceedsTheSocketBuffers() throws IOException {
         String body = "{" + " ".repeat(8 << 20) + "}";
+        // The held answer delays the large one until the server has seen the end of the input.
+        server.runOnLoop(() -> server.fixture.database.holding = true);
+        Http1Requests.sendRequest(server, socket, "PutItem", PUT);
         Http1Requests.sendRequest(server, socket, "Echo", body);
+        socket.getOutputStream().write("POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\n".getBytes(UTF_8));
         socket.shutdownOutput();
+        server.waitUntil(() -> server.gateway.getStatistics().clientErrorTotal() == 1);
+        server.releaseAnswers(1);
 
-        assertThat(readUntilClosed().endsWith(body)).isTrue();
+        String output = readUntilClosed();
+        assertThat(output.contains(body)).as("length=%d", output.length()).isTrue();
     }
 
     @Test

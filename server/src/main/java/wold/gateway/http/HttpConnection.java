@@ -43,6 +43,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean isRestrictedToOnePage;
     private boolean isInputDeferred;
     private boolean isStarted;
+    private boolean isRenewingRegistration;
     /** Whether the client has shut down its output. It may still be reading. */
     private boolean inputEnded;
 
@@ -296,7 +297,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         unsentBytes += byteCount;
         addTransferBytes(byteCount);
-        return channel.writeAndFlush(output).addListener(_ -> {
+        ChannelFuture write = inputEnded ? writeWithNewRegistration(output) : channel.writeAndFlush(output);
+        return write.addListener(_ -> {
             unsentBytes -= byteCount;
             addTransferBytes(-byteCount);
             progressNanos = server.getNanos();
@@ -306,6 +308,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 channel.eventLoop().execute(this::scheduleFlush);
             }
         });
+    }
+
+    /** Netty 4.2.21 removes a half-closed socket from epoll, and then fails any write that must wait for buffer space. */
+    private ChannelFuture writeWithNewRegistration(ByteBuf output) {
+        if (!isRenewingRegistration) {
+            isRenewingRegistration = true;
+            channel.deregister().addListener(_ -> channel.eventLoop().register(channel).addListener(_ -> {
+                isRenewingRegistration = false;
+                channel.flush();
+            }));
+        }
+        return channel.write(output);
     }
 
     /** Sends the last output and keeps reading. Closing with unread input could reset the connection before it arrives. */
@@ -394,6 +408,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelUnregistered(ChannelHandlerContext context) {
+        if (channel.isOpen()) {
+            return;
+        }
         server.removeConnection(this);
         server.getMemory().getConnectionBudget().addBytes(-stateBytes);
         releaseBuffers();
