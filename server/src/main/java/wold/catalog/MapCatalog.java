@@ -181,8 +181,10 @@ public final class MapCatalog implements Catalog {
                     }
                     TableDefinition changed = change.apply(table);
 
-                    // Only a new attribute name grows the map, and a full map must still allow clearing the protection.
-                    return table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null
+                    // A full map must still allow clearing the protection, and removing tags.
+                    return (table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null)
+                                    || changed.options().sumTagBytes()
+                                            > table.options().sumTagBytes()
                             ? Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(changed))
                             : Outcome.accept(map.withTable(changed));
                 },

@@ -20,7 +20,8 @@ public record TableDefinition(
         @Nullable String timeToLiveAttribute,
         State state,
         ConflictMode conflictMode,
-        TableHistory history) {
+        TableHistory history,
+        TableOptions options) {
     private static final Pattern STAGING_NAME = Pattern.compile(".+\\.restoring-[0-9a-f]{16}");
 
     public TableDefinition(
@@ -43,7 +44,8 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 deleting ? State.DELETING : State.ACTIVE,
                 conflictMode,
-                TableHistory.EMPTY);
+                TableHistory.EMPTY,
+                TableOptions.DEFAULT);
     }
 
     /** Returns whether {@code name} has the form that is reserved for a table that a restore is loading. */
@@ -62,7 +64,8 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 state,
                 conflictMode,
-                new TableHistory(0, 0, 0, true, RestorePoint.NONE, 0, 0));
+                new TableHistory(0, 0, 0, true, RestorePoint.NONE, 0, 0),
+                options);
     }
 
     public TableDefinition withHistory(TableHistory newHistory) {
@@ -76,7 +79,23 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 state,
                 conflictMode,
-                newHistory);
+                newHistory,
+                options);
+    }
+
+    public TableDefinition withOptions(TableOptions newOptions) {
+        return new TableDefinition(
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                state,
+                conflictMode,
+                history,
+                newOptions);
     }
 
     public boolean isActive() {
@@ -109,7 +128,8 @@ public record TableDefinition(
                 timeToLiveAttribute,
                 newState,
                 conflictMode,
-                history);
+                history,
+                options);
     }
 
     /** Replaces the settings that a table's owner can change. */
@@ -125,7 +145,8 @@ public record TableDefinition(
                 newTimeToLiveAttribute,
                 state,
                 mode,
-                history);
+                history,
+                options);
     }
 
     public TableDefinition withConflictMode(ConflictMode mode) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -20,6 +21,7 @@ import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableHistory;
+import wold.item.TableOptions;
 import wold.routing.LeaderPlacement;
 import wold.routing.Member;
 import wold.routing.Move;
@@ -41,6 +43,7 @@ public final class ClusterMapCodec {
     private static final int HISTORY_FLAG = 8;
     private static final int DELETING_FLAG = 16;
     private static final int UNDELETING_FLAG = 32;
+    private static final int OPTIONS_FLAG = 64;
 
     // The flags of an access key. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
     private static final int DATA_RIGHTS_FLAG = 1;
@@ -288,7 +291,9 @@ public final class ClusterMapCodec {
             writeString(writer, table.timeToLiveAttribute());
         }
         TableHistory history = table.history();
+        boolean hasOptions = !table.options().equals(TableOptions.DEFAULT);
         writer.writeByte(HISTORY_FLAG
+                | (hasOptions ? OPTIONS_FLAG : 0)
                 | switch (table.state()) {
                     case ACTIVE -> 0;
                     case DELETING -> DELETING_FLAG;
@@ -303,6 +308,28 @@ public final class ClusterMapCodec {
                 .writeVarint(history.legacyTableId());
         history.restorePoint().writeTo(writer);
         writer.writeVarint(history.undeletionCount());
+        if (hasOptions) {
+            writeOptions(writer, table.options());
+        }
+    }
+
+    private static void writeOptions(ByteWriter writer, TableOptions options) {
+        writeList(writer, options.tags().entrySet(), (target, tag) -> {
+            writeString(target, tag.getKey());
+            writeString(target, tag.getValue());
+        });
+        writer.writeBoolean(options.requiresInvocationId())
+                .writeVarint(options.warmThroughput().readUnits())
+                .writeVarint(options.warmThroughput().writeUnits());
+    }
+
+    private static TableOptions readOptions(ByteReader reader) {
+        Map<String, String> tags = new TreeMap<>();
+        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+            tags.put(readString(reader), readString(reader));
+        }
+        return new TableOptions(
+                tags, reader.readBoolean(), new TableOptions.WarmThroughput(reader.readVarint(), reader.readVarint()));
     }
 
     private static TableDefinition readTable(ByteReader reader, int formatVersion) {
@@ -329,7 +356,8 @@ public final class ClusterMapCodec {
                     default -> TableDefinition.State.ACTIVE;
                 },
                 (flags & PIPELINED_FLAG) != 0 ? ConflictMode.PIPELINED : ConflictMode.EXCLUSIVE,
-                readHistory(reader, flags, id, formatVersion));
+                readHistory(reader, flags, id, formatVersion),
+                (flags & OPTIONS_FLAG) == 0 ? TableOptions.DEFAULT : readOptions(reader));
     }
 
     private static TableHistory readHistory(ByteReader reader, int flags, int tableId, int formatVersion) {

@@ -2,6 +2,7 @@ package wold.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -50,6 +51,15 @@ public record DeletedTables(List<Entry> entries) {
     public DeletedTables withoutTable(int tableId) {
         return new DeletedTables(
                 entries.stream().filter(entry -> entry.table().id() != tableId).toList());
+    }
+
+    DeletedTables withoutTags() {
+        return new DeletedTables(entries.stream()
+                .map(entry -> new Entry(
+                        entry.table().withOptions(entry.table().options().withTags(Map.of())),
+                        entry.deletionWallMillis(),
+                        entry.remainingMinutes()))
+                .toList());
     }
 
     public DeletedTables withoutRetention(Predicate<Entry> isSelected) {

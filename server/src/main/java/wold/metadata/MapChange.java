@@ -15,11 +15,12 @@ public interface MapChange {
             return new Outcome(map, MapStatus.OK);
         }
 
-        /** Accepts {@code grownMap} unless its encoding exceeds {@code maxBytes} without the placement, which moves enlarge. */
+        /** Accepts {@code grownMap} unless its encoding exceeds {@code maxBytes} without the placement, which moves enlarge, or its tags exceed the {@link TagBudget}. */
         public static Outcome acceptIfSmallerThan(int maxBytes, ClusterMap map, ClusterMap grownMap) {
-            return ClusterMapCodec.measureWithoutReplicas(grownMap) > maxBytes
+            ClusterMap fittedMap = TagBudget.fitTags(grownMap);
+            return fittedMap == null || ClusterMapCodec.measureWithoutReplicas(fittedMap) > maxBytes
                     ? new Outcome(map, MapStatus.LIMIT_EXCEEDED)
-                    : accept(grownMap);
+                    : accept(fittedMap);
         }
     }
 }

@@ -54,7 +54,6 @@ class AdminApiTest {
             SSESpecification | {'Enabled':false} | {'Enabled':true}
             SSESpecification | {} | {'SSEType':'KMS'}
             TableClass | 'STANDARD' | 'STANDARD_INFREQUENT_ACCESS'
-            Tags | [] | [{'Key':'a','Value':'b'}]
             LocalSecondaryIndexes | [] | [{}]
             OnDemandThroughput | {'MaxReadRequestUnits':-1} | {'MaxReadRequestUnits':5}
             """)

@@ -135,15 +135,23 @@ class LegacyParametersTest {
     @Test
     void combinesKeyConditionsWithExpressions() {
         for (int index = 0; index < 2; index++) {
-            fixture.call("PutItem", "{'TableName':'events','Item':{'member_id':{'S':'m'},'event_id':{'S':'e%1$d'},'n':{'N':'%1$d'}}}".formatted(index));
+            fixture.call(
+                    "PutItem",
+                    "{'TableName':'events','Item':{'member_id':{'S':'m'},'event_id':{'S':'e%1$d'},'n':{'N':'%1$d'}}}"
+                            .formatted(index));
         }
         String query = """
                 {'TableName':'events','KeyConditions':{%s},'FilterExpression':'#0 > :0','ProjectionExpression':'#0',
                  'ExpressionAttributeNames':{'#0':'n'},'ExpressionAttributeValues':{':0':{'N':'0'}}}""".formatted(formatCondition("member_id", "EQ", "{'S':'m'}"));
 
-        assertThat(fixture.call("Query", query).getJson()).isEqualTo(parseJson("{'Items':[{'n':{'N':'1'}}],'Count':1,'ScannedCount':2}"));
-        assertThat(fixture.call("Query", query.replace("FilterExpression", "KeyConditionExpression")).getText()).contains("Can not use both");
-        assertThat(fixture.call("Query", query.replace("#0", "#KeyConditions_0")).getText()).contains("no placeholder may start");
+        assertThat(fixture.call("Query", query).getJson())
+                .isEqualTo(parseJson("{'Items':[{'n':{'N':'1'}}],'Count':1,'ScannedCount':2}"));
+        assertThat(fixture.call("Query", query.replace("FilterExpression", "KeyConditionExpression"))
+                        .getText())
+                .contains("Can not use both");
+        assertThat(fixture.call("Query", query.replace("#0", "#KeyConditions_0"))
+                        .getText())
+                .contains("no placeholder may start");
     }
 
     @Test

@@ -23,6 +23,7 @@ public enum ApiError {
     REQUEST_TIMEOUT(408, Namespace.SERVICE + "RequestTimeoutException", "message"),
     REQUEST_TOO_LARGE(413, Namespace.SERVICE + "RequestEntityTooLargeException", "message"),
     RESOURCE_NOT_FOUND(400, Namespace.DYNAMODB + "ResourceNotFoundException", "message"),
+    TABLE_NOT_FOUND(400, Namespace.DYNAMODB + "TableNotFoundException", "message"),
     RESOURCE_IN_USE(400, Namespace.DYNAMODB + "ResourceInUseException", "message"),
 
     CONDITIONAL_CHECK_FAILED(400, Namespace.DYNAMODB + "ConditionalCheckFailedException", "message"),

@@ -12,10 +12,12 @@ import wold.gateway.api.item.TransactWriteRequest;
 import wold.gateway.api.item.TransactionStatusRequests;
 import wold.gateway.api.item.WriteItemRequest;
 import wold.gateway.api.item.WriteKind;
+import wold.gateway.api.table.ContinuousBackupsRequests;
 import wold.gateway.api.table.CreateTableRequest;
 import wold.gateway.api.table.DeletedTableRequests;
 import wold.gateway.api.table.PublishTablesRequest;
 import wold.gateway.api.table.TableRequests;
+import wold.gateway.api.table.TagRequests;
 import wold.gateway.api.table.TimeToLiveRequests;
 import wold.metadata.AccessKey;
 
@@ -75,6 +77,11 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 new ApiOperation("DescribeTable", Access.READ_TABLES, TableRequests::prepareDescribe),
                 new ApiOperation("ListTables", Access.READ_TABLES, TableRequests::prepareList),
                 new ApiOperation("DescribeTimeToLive", Access.READ_TABLES, TimeToLiveRequests::prepareDescribe),
+                new ApiOperation(
+                        "DescribeContinuousBackups", Access.READ_TABLES, ContinuousBackupsRequests::prepareDescribe),
+                new ApiOperation("ListTagsOfResource", Access.READ_TABLES, TagRequests::prepareList),
+                new ApiOperation("TagResource", Access.ADMINISTER, TagRequests::prepareTag),
+                new ApiOperation("UntagResource", Access.ADMINISTER, TagRequests::prepareUntag),
                 new ApiOperation("CreateTable", Access.ADMINISTER, CreateTableRequest::new),
                 new ApiOperation("UpdateTable", Access.ADMINISTER, TableRequests::prepareUpdate),
                 new ApiOperation("DeleteTable", Access.ADMINISTER, TableRequests::prepareDelete),

@@ -31,7 +31,8 @@ final class CloseNotifyDelayer extends ChannelInboundHandlerAdapter {
         deliverRecord();
         ByteBuf input = (ByteBuf) message;
         int recordIndex = input.writerIndex() - ALERT_RECORD_BYTES;
-        if (recordIndex < input.readerIndex() || input.getLong(recordIndex) >>> (Long.SIZE - Byte.SIZE * HEADER_BYTES) != ALERT_HEADER) {
+        if (recordIndex < input.readerIndex()
+                || input.getLong(recordIndex) >>> (Long.SIZE - Byte.SIZE * HEADER_BYTES) != ALERT_HEADER) {
             context.fireChannelRead(input);
             return;
         }

@@ -222,7 +222,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean isResponseDue() {
-        boolean isDue = isInputDeferred || flushScheduled || unsentBytes > 0 || (protocol != null && protocol.hasCompleteRequests());
+        boolean isDue = isInputDeferred
+                || flushScheduled
+                || unsentBytes > 0
+                || (protocol != null && protocol.hasCompleteRequests());
         // A flush after the last write asks again.
         flushesAfterWrite |= isDue;
         return isDue;
@@ -314,10 +317,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private ChannelFuture writeWithNewRegistration(ByteBuf output) {
         if (!isRenewingRegistration) {
             isRenewingRegistration = true;
-            channel.deregister().addListener(_ -> channel.eventLoop().register(channel).addListener(_ -> {
-                isRenewingRegistration = false;
-                channel.flush();
-            }));
+            channel.deregister()
+                    .addListener(_ -> channel.eventLoop().register(channel).addListener(_ -> {
+                        isRenewingRegistration = false;
+                        channel.flush();
+                    }));
         }
         return channel.write(output);
     }

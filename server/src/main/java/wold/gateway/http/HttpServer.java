@@ -101,7 +101,7 @@ public final class HttpServer {
                     channel.pipeline().addFirst(new ProtocolDetector(connection));
                     if (sslContext != null) {
                         channel.pipeline().addFirst(sslContext.newHandler(channel.alloc()));
-channel.pipeline().addFirst(connection.closeNotifyDelayer);
+                        channel.pipeline().addFirst(connection.closeNotifyDelayer);
                     }
                     channel.pipeline().addFirst(stamp);
                 });

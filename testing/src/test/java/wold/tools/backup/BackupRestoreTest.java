@@ -84,6 +84,15 @@ class BackupRestoreTest extends BackupTestBase {
         importTable("typed", items);
         client.callCluster("UpdateTable", Map.of("TableName", "typed", "DeletionProtectionEnabled", true));
         client.callCluster("UpdateTable", Map.of("TableName", "typed", "ConflictMode", "PIPELINED"));
+        runCommand("table require-invocation-id --cluster %s typed true", cluster.getClusterFilePath())
+                .requireSuccess();
+        client.callCluster(
+                "TagResource",
+                Map.of(
+                        "ResourceArn",
+                        "arn:aws:dynamodb:us-east-1:000000000000:table/typed",
+                        "Tags",
+                        List.of(Map.of("Key", "team", "Value", "payments"))));
         client.callCluster(
                 "UpdateTimeToLive",
                 Map.of(
@@ -101,7 +110,8 @@ class BackupRestoreTest extends BackupTestBase {
                 .isEqualTo(items.stream().map(JsonFiles.MAPPER::readTree).collect(Collectors.toSet()));
         assertThat(client.callCluster("DescribeTable", Map.of("TableName", "typed_copy"))
                         .toString())
-                .contains("\"DeletionProtectionEnabled\":true", "PIPELINED");
+                .contains(
+                        "\"DeletionProtectionEnabled\":true", "PIPELINED", "\"InvocationIdRequired\":true", "payments");
         assertThat(client.callCluster("DescribeTimeToLive", Map.of("TableName", "typed_copy"))
                         .toString())
                 .contains("expiry");

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 
@@ -23,6 +25,7 @@ import wold.item.TableDefinition.KeyAttribute;
  * @param tableId identifies the table, also after its publication; absent in a backup of release 0.2.0
  * @param restored whether a restore published the table; null if unknown
  * @param settingsVersion the number of changes of the settings; absent in a backup of release 0.2.0
+ * @param options further members of CreateTable; absent in a backup of a release before 0.4.0
  */
 record TableSchema(
         String name,
@@ -38,7 +41,9 @@ record TableSchema(
         @JsonProperty(required = true) boolean deletionProtected,
         @JsonSetter(nulls = Nulls.SET) @Nullable String tableId,
         @JsonSetter(nulls = Nulls.SET) @Nullable Boolean restored,
-        @JsonSetter(nulls = Nulls.SET) @Nullable Integer settingsVersion) {
+        @JsonSetter(nulls = Nulls.SET) @Nullable Integer settingsVersion,
+        @JsonSetter(nulls = Nulls.SET) @Nullable Map<String, JsonNode> options) {
+    private static final List<String> OPTION_NAMES = List.of("InvocationIdRequired", "Tags", "WarmThroughput");
     private static final String NOT_FOUND = "ResourceNotFoundException";
 
     static TableSchema createWithKeys(String name, List<KeyAttribute> keys) {
@@ -46,7 +51,7 @@ record TableSchema(
     }
 
     static TableSchema createWithTableId(String name, List<KeyAttribute> keys, @Nullable String tableId) {
-        return new TableSchema(name, keys, "", null, null, false, tableId, null, null);
+        return new TableSchema(name, keys, "", null, null, false, tableId, null, null, null);
     }
 
     /** Returns nothing if the table is absent or being deleted. */
@@ -71,7 +76,15 @@ record TableSchema(
                                 table.path("DeletionProtectionEnabled").asBoolean(),
                                 table.path("TableId").stringValue(null),
                                 table.has("RestoreSummary"),
-                                table.path("SettingsVersion").asInt(0))));
+                                table.path("SettingsVersion").asInt(0),
+                                readOptions(table))));
+    }
+
+    private static Map<String, JsonNode> readOptions(JsonNode table) {
+        if (table.path("WarmThroughput") instanceof ObjectNode throughput) {
+            throughput.remove("Status");
+        }
+        return OPTION_NAMES.stream().filter(table::has).collect(Collectors.toMap(option -> option, table::get));
     }
 
     static List<String> listTableNames(ClusterClient cluster) {
@@ -85,28 +98,26 @@ record TableSchema(
         return names;
     }
 
-    /** Creates a table with these keys, unless {@code targetName} exists. */
+    /** Creates a table with these keys and options, unless {@code targetName} exists. */
     void createTable(ClusterClient cluster, String targetName) {
-        cluster.callUnlessError(
-                "CreateTable",
-                Map.of(
-                        "TableName",
-                        targetName,
-                        "BillingMode",
-                        "PAY_PER_REQUEST",
-                        "AttributeDefinitions",
-                        keys.stream()
-                                .map(key -> Map.of("AttributeName", key.name(), "AttributeType", key.type()))
-                                .toList(),
-                        "KeySchema",
-                        IntStream.range(0, keys.size())
-                                .mapToObj(index -> Map.of(
-                                        "AttributeName",
-                                        keys.get(index).name(),
-                                        "KeyType",
-                                        index == 0 ? "HASH" : "RANGE"))
-                                .toList()),
-                "ResourceInUseException");
+        Map<String, Object> request = new HashMap<>(Map.of(
+                "TableName",
+                targetName,
+                "BillingMode",
+                "PAY_PER_REQUEST",
+                "AttributeDefinitions",
+                keys.stream()
+                        .map(key -> Map.of("AttributeName", key.name(), "AttributeType", key.type()))
+                        .toList(),
+                "KeySchema",
+                IntStream.range(0, keys.size())
+                        .mapToObj(index -> Map.of(
+                                "AttributeName", keys.get(index).name(), "KeyType", index == 0 ? "HASH" : "RANGE"))
+                        .toList()));
+        if (options != null) {
+            options.forEach(request::putIfAbsent);
+        }
+        cluster.callUnlessError("CreateTable", request, "ResourceInUseException");
     }
 
     /** Returns the element of a PublishTables request that gives a staging table these settings. {@code epoch} is that of the backup. */

@@ -26,15 +26,19 @@ public final class TableCommand {
                                 "pipelined: several in flight on one item can all commit."
                             })
                     ConflictMode mode) {
-        try (var client = new AdminClient(cluster.readFile())) {
-            client.callCluster("UpdateTable", Map.of("TableName", tableName, "ConflictMode", mode.name()));
-            // DescribeTable makes a node read the current cluster map, which it would otherwise receive by gossip.
-            for (String failure : client.callEveryNode("DescribeTable", Map.of("TableName", tableName))) {
-                System.err.println(
-                        "wold: no answer from " + failure + "; it adopts the mode with its next cluster map");
-            }
-        }
+        updateTable(cluster, tableName, "ConflictMode", mode.name());
         System.out.println("Table " + tableName + " is " + mode + ".");
+    }
+
+    @Command(
+            name = "require-invocation-id",
+            description = "Refuse writes without an invocation id or token, whose retries could apply twice.")
+    void requireInvocationId(
+            @Mixin ClusterFileOption cluster,
+            @Parameters(paramLabel = "TABLE") String tableName,
+            @Parameters(paramLabel = "true|false", arity = "1") boolean isRequired) {
+        updateTable(cluster, tableName, "InvocationIdRequired", isRequired);
+        System.out.println("Table " + tableName + (isRequired ? " refuses" : " accepts") + " writes without an id.");
     }
 
     @Command(
@@ -54,5 +58,16 @@ public final class TableCommand {
     void purgeTable(@Mixin DeletedTableOptions table) {
         table.callOperation("PurgeTable");
         System.out.println("Purged deleted table " + table.name + ".");
+    }
+
+    private static void updateTable(ClusterFileOption cluster, String tableName, String settingName, Object value) {
+        try (var client = new AdminClient(cluster.readFile())) {
+            client.callCluster("UpdateTable", Map.of("TableName", tableName, settingName, value));
+            // DescribeTable makes a node read the current cluster map, which it would otherwise receive by gossip.
+            for (String failure : client.callEveryNode("DescribeTable", Map.of("TableName", tableName))) {
+                System.err.println(
+                        "wold: no answer from " + failure + "; it adopts the setting with its next cluster map");
+            }
+        }
     }
 }

@@ -88,6 +88,10 @@ public final class BatchWriteRequest implements Runnable {
             throw new ValidationException("The requestItems parameter is required for BatchWriteItem");
         }
         Parameters.requireDistinctKeys(entries, entry -> entry.operation().key(), DUPLICATE_KEY);
+        if (!hasInvocationId) {
+            entries.forEach(
+                    entry -> ItemWrite.checkWriteWithoutId(entry.schema().getTable()));
+        }
     }
 
     private void readTables(JsonReader json) {

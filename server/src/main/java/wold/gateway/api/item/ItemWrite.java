@@ -10,6 +10,8 @@ import wold.gateway.api.parameter.Parameters;
 import wold.item.ItemWriter;
 import wold.item.KeySchema;
 import wold.item.ScalarList;
+import wold.item.TableDefinition;
+import wold.item.ValidationException;
 import wold.transaction.protocol.Operation;
 
 /** A validated write to one item. */
@@ -60,5 +62,14 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
                 schema,
                 action.getAttributes(),
                 (key, variables) -> resultFactory.apply(new Operation(key, program.createProgram(variables, scratch))));
+    }
+
+    /** Throws if {@code table} refuses writes whose resend could not be recognized. A restore loads it without that check. */
+    static void checkWriteWithoutId(TableDefinition table) {
+        if (table.options().requiresInvocationId() && !TableDefinition.isStagingName(table.name())) {
+            throw new ValidationException(
+                    "Table " + table.name()
+                            + " has InvocationIdRequired, so a write needs the header amz-sdk-invocation-id, and a transaction a ClientRequestToken");
+        }
     }
 }

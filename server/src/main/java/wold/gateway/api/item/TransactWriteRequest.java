@@ -124,6 +124,9 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
     }
 
     private void bindOperation(KeySchema schema, Operation operation) {
+        if (clientToken == null && WritePrograms.isWrite(operation.program())) {
+            ItemWrite.checkWriteWithoutId(schema.getTable());
+        }
         operations.add(operation);
         RestorePoint restorePoint = schema.getTable().history().restorePoint();
         if (restorePoint.mayRevertWrites() && WritePrograms.isWrite(operation.program())) {

@@ -56,6 +56,9 @@ public final class WriteItemRequest implements Runnable {
     public WriteItemRequest(Call call, WriteKind kind) {
         this.call = call;
         body = call.getContext().patterns().writesByKind().get(kind.ordinal()).readObject(call.getContext());
+        if (!call.hasInvocationId()) {
+            ItemWrite.checkWriteWithoutId(body.write().schema().getTable());
+        }
     }
 
     @Override

@@ -71,7 +71,8 @@ final class LegacyParameters {
     /** Sets the expressions and placeholders of {@code target}, whose request has the {@code present} members. */
     void translateInto(Parameters target, List<Parameter> present) {
         if (present.stream().filter(LEGACY::contains).allMatch(Parameter.KEY_CONDITIONS::equals)
-                && target.keyCondition == null && (target.filter != null || target.projection != null)) {
+                && target.keyCondition == null
+                && (target.filter != null || target.projection != null)) {
             addKeyConditions(target);
             return;
         }
@@ -107,7 +108,8 @@ final class LegacyParameters {
         target.values = mergePlaceholders(target.values, valueByPlaceholder, Parameter.VALUES);
     }
 
-    private static byte[] mergePlaceholders(byte @Nullable [] requested, Map<String, ?> generated, Parameter parameter) {
+    private static byte[] mergePlaceholders(
+            byte @Nullable [] requested, Map<String, ?> generated, Parameter parameter) {
         Map<String, Object> merged = new HashMap<>();
         if (requested != null) {
             if (Items.isEmpty(requested)) {

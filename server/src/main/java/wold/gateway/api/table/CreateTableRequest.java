@@ -3,6 +3,7 @@ package wold.gateway.api.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Map;
 import wold.gateway.api.Call;
 import wold.gateway.api.TableSizes;
 import wold.gateway.api.parameter.Parameters;
@@ -12,6 +13,7 @@ import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
+import wold.item.TableOptions;
 import wold.item.ValidationException;
 import wold.metadata.MapStatus;
 
@@ -38,6 +40,8 @@ public final class CreateTableRequest implements Runnable {
         List<Attribute<KeyRole>> roles = null;
         List<Attribute<KeyType>> types = null;
         boolean deletionProtected = false;
+        Map<String, String> tags = Map.of();
+        var settings = new TableSettings();
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "TableName" -> tableName = json.readString();
@@ -49,7 +53,8 @@ public final class CreateTableRequest implements Runnable {
                     types = Parameters.readList(
                             json, Parameters.MAX_KEY_COUNT, _ -> readAttribute(json, "AttributeType", KEY_TYPES));
                 case "DeletionProtectionEnabled" -> deletionProtected = json.readBoolean();
-                default -> TableSettings.readSetting(json, name);
+                case "Tags" -> tags = TagRequests.readTags(json);
+                default -> settings.readSetting(json, name);
             }
         }
         Parameters.requireValidMembers(json, tableName);
@@ -73,8 +78,17 @@ public final class CreateTableRequest implements Runnable {
                     "Both the Hash Key and the Range Key element in the KeySchema have the same name");
         }
         long nowMillis = call.getContext().loop().clock().getWallMillis();
-        definition = new TableDefinition(
-                0, tableName, partitionKey, sortKey, nowMillis, deletionProtected, null, false, ConflictMode.EXCLUSIVE);
+        definition = settings.applyTo(new TableDefinition(
+                        0,
+                        tableName,
+                        partitionKey,
+                        sortKey,
+                        nowMillis,
+                        deletionProtected,
+                        null,
+                        false,
+                        ConflictMode.EXCLUSIVE)
+                .withOptions(TableOptions.DEFAULT.withTags(tags)));
     }
 
     /** Reads the name of a key attribute or of the time-to-live attribute. */

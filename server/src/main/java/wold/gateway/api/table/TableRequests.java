@@ -21,6 +21,7 @@ import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.ValidationException;
 import wold.metadata.MapStatus;
+import wold.metadata.TagBudget;
 import wold.transaction.client.Database;
 
 /** DescribeTable, ListTables, UpdateTable and DeleteTable. */
@@ -87,31 +88,38 @@ public final class TableRequests {
 
             boolean isEmpty = true;
         };
+        var sharedSettings = new TableSettings();
         TableTarget target = TableTarget.readRequest(call, name -> {
             settings.isEmpty = false;
             switch (name) {
                 case "DeletionProtectionEnabled" -> settings.deletionProtected = json.readBoolean();
                 case "ConflictMode" -> settings.conflictMode = json.readEnum(ConflictMode.values());
-                default -> TableSettings.readSetting(json, name);
+                default -> sharedSettings.readSetting(json, name);
             }
         });
         if (settings.isEmpty) {
             throw new ValidationException(
                     "At least one of DeletionProtectionEnabled, ConflictMode or another table setting is required");
         }
-        return createUpdateTask(call, target, settings.deletionProtected, settings.conflictMode);
+        return createUpdateTask(call, target, sharedSettings, settings.deletionProtected, settings.conflictMode);
     }
 
     /** A null parameter leaves its property unchanged. */
     private static Runnable createUpdateTask(
-            Call call, TableTarget target, @Nullable Boolean deletionProtected, @Nullable ConflictMode conflictMode) {
+            Call call,
+            TableTarget target,
+            TableSettings sharedSettings,
+            @Nullable Boolean deletionProtected,
+            @Nullable ConflictMode conflictMode) {
         return () -> updateTable(
                 call,
                 target,
-                table -> table.withSettings(
-                        Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
-                        table.timeToLiveAttribute(),
-                        Objects.requireNonNullElse(conflictMode, table.conflictMode())),
+                table -> sharedSettings
+                        .applyTo(table)
+                        .withSettings(
+                                Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
+                                table.timeToLiveAttribute(),
+                                Objects.requireNonNullElse(conflictMode, table.conflictMode())),
                 table -> respondWithTable(call, "TableDescription", table, null));
     }
 
@@ -202,8 +210,13 @@ public final class TableRequests {
             call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse(Tables.describeInactiveTable(table)));
             return;
         }
+        String limitNote = status == MapStatus.LIMIT_EXCEEDED
+                ? ". The tags of all tables may have " + TagBudget.MAX_BYTES + " bytes of it"
+                : "";
         call.sendResponse(Failures.describeStatus(
-                status, "Table: " + name, "it has deletion protection. Disable that with UpdateTable first"));
+                status,
+                "Table: " + name + limitNote,
+                "it has deletion protection. Disable that with UpdateTable first"));
     }
 
     static void respondWithTable(Call call, String memberName, TableDefinition table, TableSizes.@Nullable Size size) {
@@ -242,6 +255,7 @@ public final class TableRequests {
                         .writeEndObject();
             }
 
+            TableSettings.writeOptions(json, table);
             writeBilling(json, creationSeconds);
             json.writeEndObject();
         });

@@ -1,10 +1,18 @@
 package wold.gateway.api.table;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import wold.gateway.json.JsonReader;
+import wold.item.TableDefinition;
+import wold.item.TableOptions;
 import wold.item.ValidationException;
 
-/** The members of CreateTable and UpdateTable that have no effect. A value that requests a feature is refused. */
+/** The members that CreateTable and UpdateTable share. A value that requests an unsupported feature is refused. */
 final class TableSettings {
     /** Stock tools always send one of these. No table has a throughput limit under either. */
     private enum BillingMode {
@@ -18,11 +26,44 @@ final class TableSettings {
 
     private static final int UNLIMITED_THROUGHPUT = -1;
 
-    private TableSettings() {}
+    private static final String INVOCATION_ID_REQUIRED = "InvocationIdRequired";
+    private static final String READ_UNITS = "ReadUnitsPerSecond";
+    private static final String WRITE_UNITS = "WriteUnitsPerSecond";
 
-    /** Validates the current member, which is called {@code name}. */
-    static void readSetting(JsonReader json, String name) {
+    private @Nullable Boolean requiresInvocationId;
+    private Map<String, Integer> warmUnits = Map.of();
+
+    /** Returns {@code table} with the options that the request has named. */
+    TableDefinition applyTo(TableDefinition table) {
+        TableOptions options = table.options();
+        return table.withOptions(new TableOptions(
+                options.tags(),
+                Objects.requireNonNullElse(requiresInvocationId, options.requiresInvocationId()),
+                new TableOptions.WarmThroughput(
+                        warmUnits.getOrDefault(
+                                READ_UNITS, options.warmThroughput().readUnits()),
+                        warmUnits.getOrDefault(
+                                WRITE_UNITS, options.warmThroughput().writeUnits()))));
+    }
+
+    /** Includes the tags, so that a backup reads them atomically with the other settings. */
+    static void writeOptions(JsonGenerator json, TableDefinition table) {
+        TableOptions options = table.options();
+        json.writeBooleanProperty(INVOCATION_ID_REQUIRED, options.requiresInvocationId())
+                .writeObjectPropertyStart("WarmThroughput")
+                .writeNumberProperty(READ_UNITS, options.warmThroughput().readUnits())
+                .writeNumberProperty(WRITE_UNITS, options.warmThroughput().writeUnits())
+                .writeStringProperty("Status", "ACTIVE")
+                .writeEndObject();
+        TagRequests.writeTags(json, table);
+    }
+
+    /** Reads the current member, which is called {@code name}. */
+    void readSetting(JsonReader json, String name) {
         switch (name) {
+            case INVOCATION_ID_REQUIRED -> requiresInvocationId = json.readBoolean();
+            case "WarmThroughput" ->
+                warmUnits = readIntegers(json, List.of(READ_UNITS, WRITE_UNITS), 1, Integer.MAX_VALUE);
             case "BillingMode" -> json.readEnum(BillingMode.values());
             case "TableClass" -> json.readEnum(TableClass.values());
             case "ProvisionedThroughput" ->
@@ -35,6 +76,7 @@ final class TableSettings {
                         UNLIMITED_THROUGHPUT);
             case "StreamSpecification" -> requireDisabled(json, name, "StreamEnabled", List.of("StreamViewType"));
             case "SSESpecification" -> requireDisabled(json, name, "Enabled", List.of("SSEType", "KMSMasterKeyId"));
+            // CreateTable reads its tags itself. Those of an existing table change through TagResource.
             case "Tags",
                     "GlobalSecondaryIndexes",
                     "LocalSecondaryIndexes",
@@ -49,14 +91,17 @@ final class TableSettings {
         }
     }
 
-    private static void readIntegers(JsonReader json, List<String> names, int minimum, int maximum) {
+    @CanIgnoreReturnValue
+    private static Map<String, Integer> readIntegers(JsonReader json, List<String> names, int minimum, int maximum) {
+        Map<String, Integer> values = new HashMap<>();
         json.beginObject();
         for (String name; (name = json.nextMember()) != null; ) {
             if (!names.contains(name)) {
                 throw json.createUnsupportedError();
             }
-            json.readInt(minimum, maximum);
+            values.put(name, json.readInt(minimum, maximum));
         }
+        return values;
     }
 
     /** The strings {@code optionNames} configure the feature, so they need an explicit false in {@code flagName}. */

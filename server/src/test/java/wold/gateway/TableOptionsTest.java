@@ -1,0 +1,115 @@
+package wold.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.gateway.GatewayFixture.parseJson;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class TableOptionsTest {
+    private static final String ARN = "'ResourceArn':'arn:aws:dynamodb:wold-1:000000000000:table/accounts'";
+
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    void addsOverwritesAndRemovesTags() {
+        addTags("{'Key':'b','Value':'1'},{'Key':'B','Value':''},{'Key':'c','Value':'3'}");
+        addTags("{'Key':'b','Value':'é 2'}");
+        fixture.call("UntagResource", "{" + ARN + ",'TagKeys':['c','absent']}");
+
+        assertThat(listTags()).isEqualTo(parseJson("[{'Key':'B','Value':''},{'Key':'b','Value':'é 2'}]"));
+    }
+
+    @Test
+    void refusesAWholeRequestThatWouldExceed50Tags() {
+        addTags(IntStream.range(0, 50)
+                .mapToObj("{'Key':'%d','Value':'old'}"::formatted)
+                .collect(Collectors.joining(",")));
+
+        assertThat(addTags("{'Key':'0','Value':'new'},{'Key':'50','Value':'new'}"))
+                .contains("at most 50");
+        assertThat(listTags().findValuesAsString("Value")).hasSize(50).containsOnly("old");
+        assertThat(addTags("{'Key':'0','Value':'new'}")).isEqualTo("{}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            TagResource | $A,'Tags':[] | at least one
+            TagResource | $A,'Tags':[{'Key':'','Value':''}] | greater than or equal to 1
+            TagResource | $A,'Tags':[{'Key':'$Lx','Value':''}] | less than or equal to 128
+            TagResource | $A,'Tags':[{'Key':'$L','Value':'$L$Lx'}] | less than or equal to 256
+            TagResource | $A,'Tags':[{'Key':'a<','Value':''}] | regular expression
+            TagResource | $A,'Tags':[{'Key':'aws:a','Value':''}] | reserved prefix
+            TagResource | $A,'Tags':[{'Key':'a'}] | must not be null
+            UntagResource | $A | must not be null
+            ListTagsOfResource | 'ResourceArn':'accounts' | Invalid TableArn
+            ListTagsOfResource | 'ResourceArn':'arn:aws:dynamodb:wold-1:000000000000:table/absent' | ResourceNotFoundException
+            """)
+    void refusesInvalidTagRequests(String operation, String members, String expectedError) {
+        String body = "{" + members.replace("$A", ARN).replace("$L", "x".repeat(128)) + "}";
+
+        assertThat(fixture.call(operation, body).getText()).contains(expectedError);
+        assertThat(listTags()).isEmpty();
+    }
+
+    @Test
+    void returnsTheConfiguredWarmThroughput() {
+        fixture.call("UpdateTable", "{'TableName':'accounts','WarmThroughput':{'WriteUnitsPerSecond':9000}}");
+
+        assertThat(fixture.call("DescribeTable", "{'TableName':'accounts'}")
+                        .getJson()
+                        .at("/Table/WarmThroughput"))
+                .isEqualTo(parseJson("{'ReadUnitsPerSecond':12000,'WriteUnitsPerSecond':9000,'Status':'ACTIVE'}"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            PutItem | {'TableName':'accounts','Item':$K}
+            UpdateItem | {'TableName':'accounts','Key':$K}
+            DeleteItem | {'TableName':'accounts','Key':$K}
+            BatchWriteItem | {'RequestItems':{'accounts':[{'PutRequest':{'Item':$K}}]}}
+            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':$K}}]$T}
+            """)
+    void refusesWritesWithoutAnIdOnceTheTableRequiresOne(String operation, String template) {
+        String body = template.replace("$K", "{'member_id':{'S':'m'}}");
+        // The repetitions make the gateway learn the request's pattern.
+        for (int count = 0; count < 100; count++) {
+            assertThat(fixture.call(operation, body.replace("$T", "")).getErrorType())
+                    .isEmpty();
+        }
+        fixture.call("UpdateTable", "{'TableName':'accounts','InvocationIdRequired':true}");
+
+        assertThat(fixture.call(operation, body.replace("$T", "")).getText())
+                .contains("ValidationException", "InvocationIdRequired");
+        fixture.invocationId = "call-1";
+        assertThat(fixture.call(operation, body.replace("$T", ",'ClientRequestToken':'t'"))
+                        .getErrorType())
+                .isEmpty();
+    }
+
+    @Test
+    void reportsThatATableHasNoContinuousBackups() {
+        assertThat(fixture.call("DescribeContinuousBackups", "{'TableName':'accounts'}")
+                        .getJson()
+                        .get("ContinuousBackupsDescription"))
+                .isEqualTo(
+                        parseJson(
+                                "{'ContinuousBackupsStatus':'DISABLED','PointInTimeRecoveryDescription':{'PointInTimeRecoveryStatus':'DISABLED'}}"));
+        assertThat(fixture.call("DescribeContinuousBackups", "{'TableName':'absent'}")
+                        .getErrorType())
+                .isEqualTo("TableNotFoundException");
+    }
+
+    private String addTags(String tags) {
+        return fixture.call("TagResource", "{" + ARN + ",'Tags':[" + tags + "]}")
+                .getText();
+    }
+
+    private JsonNode listTags() {
+        return fixture.call("ListTagsOfResource", "{" + ARN + "}").getJson().required("Tags");
+    }
+}
