@@ -16,6 +16,9 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [public-api](public-api.md): The only API is DynamoDB's JSON protocol.
 - [api-compatibility](api-compatibility.md): Consumed capacity, table sizes and legacy parameters add no work to a purchase.
 - [gateway](gateway.md): Our own HTTP/2 streams, JSON reader and learned request patterns.
+- [page-ends](page-ends.md): A page ends only at its limits, and a busy shard is read last.
+- [table-arns-and-tags](table-arns-and-tags.md): A cluster has an account, and tags have a budget in the cluster map.
+- [half-closed-connections](half-closed-connections.md): A connection closes after its last response, not at the end of its input.
 - [item-encoding](item-encoding.md): Items stay encoded, and expressions are compiled to programs.
 
 ## Transactions

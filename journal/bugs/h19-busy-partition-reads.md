@@ -22,3 +22,5 @@ of the smallest common type that holds the last row's key (`PartitionEndTest`).
 A Scan of a small table ended its first page at a row that was written but not yet applied. Only a page that starts in the growing partition
 ends there now. That was found through an intermittent failure of `BackupValidityTest`, but was not its cause: it recurred, with first pages that differed
 only after their items. That test now compares the items of all pages.
+
+Release 0.4.0 deleted the artificial key and `PartitionEndTest`. The busy shard is [read last](../page-ends.md) instead.

@@ -26,3 +26,8 @@ after the client has given up, and misses the script's case, in which the respon
 **A second case,** found by a model tester who reran L6's script. `curl --aws-sigv4` signs its own resend again and keeps the caller's `attempt=1`. The node gets the same
 two requests from two forked processes of the C++ SDK that make equal calls a second apart, and both of those must apply. Merging them would lose a confirmed write (L42).
 `appliesResignedFirstAttemptOnce` is expected to fail.
+
+**The first remedy was wrong.** The manual advised `AWS_MAX_ATTEMPTS=1`. Ruby's default retry mode and JavaScript v2 ignore it, and applied an `ADD` twice. By its source, Go v1 ignores it too.
+
+**Bound.** The table setting `InvocationIdRequired` is the rejected design, as the owner's choice (`TableOptionsTest`). It also covers puts and deletions, whose retries can overwrite a later write,
+and transactions without a token. It does not help in the second case, which has an id.

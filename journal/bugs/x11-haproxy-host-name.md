@@ -14,3 +14,8 @@ IP address entries, so a certificate for an address now also has it as its commo
 **Test.** `HaproxyCertificateTest.acceptsOnlyCertificateOfBackendAddress`.
 
 **Cost.** Certificates for addresses must be renewed before the new example is used. Health checks verify only the authority.
+
+**Later versions of HAProxy** broke the example twice. From 3.3, a check's `Host` header becomes its SNI, so every server was down; `http-check connect default` prevents that.
+From 3.5, the common name counts only in a certificate without alternative names, so every request got 503. An IPv4 address is now also a DNS name in its certificate.
+An IPv6 address is no valid DNS name, so such nodes need real ones. Each change was confirmed alone on 3.5.0.
+That build had no PCRE, which showed a third fault: the `sni` rule's `\d` matched no digit.
