@@ -29,6 +29,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [multi-shard-reads](multi-shard-reads.md): Atomic reads take two passes, and use no clock.
 - [token-ledger](token-ledger.md): The ledger has its own index outside the heap.
 - [replay-identity](replay-identity.md): How a resend is recognized, and why large outcomes are on disk.
+- [fault-model](fault-model.md): Which wrong answers no implementation can avoid, with the executions that look alike.
 - [stale-requests](stale-requests.md): Cluster time refuses a request that has outlived its token.
 - [backup](backup.md): A snapshot is a cut in every shard's log, with before-images.
 - [undelete](undelete.md): A deleted table is hidden, and its retention is counted down instead of compared with a clock.
