@@ -42,6 +42,7 @@ public final class Lifecycle {
         group.storage.discardReplayedParts();
         group.restoreTerm();
         if (loop.diskTrust == DiskTrust.TRUSTED && !hardState.isIncomplete()) {
+            group.quorumPin.discardPin();
             group.diskFence.claimEpoch();
             group.storage.writeDiskIdentity(loop.storage.getDiskIdentity());
         } else if (loop.diskTrust == DiskTrust.ROLLED_BACK && !hardState.isIncomplete()) {
@@ -192,6 +193,7 @@ public final class Lifecycle {
         closeState();
         group.log.reset(0, 0);
         group.storage.writeHardState(group.storage.getHardState().withRemoval(true, group.getConfiguration()));
+        group.quorumPin.discardPin();
         loop.syncQueue.runAfterSync(this::eraseStore);
     }
 
@@ -211,6 +213,9 @@ public final class Lifecycle {
         group.applier.saveState();
         group.storage.writeHardState(group.storage.getHardState());
         group.storage.writeDiskEpochs();
+        if (group.storage.isPinned()) {
+            group.storage.writePinState(group.storage.getPinState());
+        }
         RaftLog log = group.log;
         long previousIndex =
                 group.isReady() ? log.findSpanStart(group.getAppliedIndex(), maxAppliedBytes) : log.getBaseIndex();

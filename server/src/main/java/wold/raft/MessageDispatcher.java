@@ -12,6 +12,9 @@ final class MessageDispatcher {
     private MessageDispatcher() {}
 
     static void dispatchMessage(RaftGroup group, int senderId, int type, ByteReader body) {
+        if (group.isOutsidePin(senderId) && !group.quorumPin.acceptOutsideMessage(senderId, type)) {
+            return;
+        }
         if (type == RaftMessage.APPEND) {
             group.follower.handleAppend(senderId, body);
         } else if (type != RaftMessage.ACKNOWLEDGEMENT) {
@@ -30,12 +33,15 @@ final class MessageDispatcher {
             case RaftMessage.TermNotice(long term) -> group.observeTerm(term);
             case RaftMessage.TermQuery(long nonce, long diskEpoch) -> {
                 group.storage.raiseDiskEpoch(senderId, new DiskEpoch(diskEpoch, 0));
+                group.quorumPin.onTermQuery(senderId);
                 answerTermQuery(group, senderId, nonce);
             }
             case RaftMessage.EpochNotice(long term, var diskEpochs) -> group.diskFence.observeEpochs(term, diskEpochs);
             case RaftMessage.ResetQuery(long nonce) ->
                 group.sendMessage(senderId, ResetCheck.createReply(group, nonce));
             case RaftMessage.ResetReply reply -> group.lifecycle.handleResetReply(senderId, reply);
+            case RaftMessage.PinQuery query -> group.quorumPin.handleQuery(senderId, query);
+            case RaftMessage.PinReply reply -> group.quorumPin.handleReply(senderId, reply);
             case RaftMessage.Removal removal -> group.lifecycle.handleRemoval(removal);
             case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
             case RaftMessage.SnapshotQuery query -> group.follower.handleSnapshotQuery(senderId, query);
@@ -76,7 +82,8 @@ final class MessageDispatcher {
                 leader != null ? group.getLastIndex() : 0,
                 false,
                 group.storage.getHardState().isIncomplete(),
-                group.storage.copyDiskEpochs());
+                group.storage.copyDiskEpochs(),
+                group.quorumPin.getVouchedPin(senderId));
         // The sender's epoch must survive a crash of this node.
         group.loop.syncQueue.runAfterSync(() -> group.sendMessage(senderId, reply));
         if (leader != null) {

@@ -14,6 +14,7 @@ import wold.raft.log.RaftLog;
 import wold.raft.log.SpilledLog;
 import wold.raft.membership.Reconciler;
 import wold.raft.recovery.DiskFence;
+import wold.raft.recovery.QuorumPin;
 import wold.raft.recovery.Recovery;
 import wold.raft.replication.Follower;
 import wold.raft.replication.Leader;
@@ -48,6 +49,7 @@ public final class RaftGroup implements Replica {
     public final Election election;
     public final Lifecycle lifecycle;
     public final DiskFence diskFence;
+    public final QuorumPin quorumPin;
 
     private @Nullable Leader leader;
     /** Not null while the replica may have lost state that it had acknowledged. */
@@ -88,6 +90,7 @@ public final class RaftGroup implements Replica {
         this.election = new Election(this);
         this.lifecycle = new Lifecycle(this);
         this.diskFence = new DiskFence(this);
+        this.quorumPin = new QuorumPin(this);
     }
 
     @Override
@@ -217,6 +220,16 @@ public final class RaftGroup implements Replica {
     public Configuration getNewestKnownConfiguration() {
         Configuration removal = storage.getHardState().removalConfiguration();
         return removal.isNewerThan(configuration) ? removal : configuration;
+    }
+
+    /** Returns whether a {@link QuorumPin} keeps this replica from following {@code nodeId}, and from exchanging votes with it. */
+    public boolean isOutsidePin(int nodeId) {
+        return storage.isPinned() && !storage.getPinState().nodeIds().contains(nodeId);
+    }
+
+    /** A pinned leader still replicates to learners, which count in no quorum. */
+    public boolean isVoterOutsidePin(int nodeId) {
+        return isOutsidePin(nodeId) && configuration.isVoter(nodeId);
     }
 
     public long getConfigurationIndex() {
@@ -413,6 +426,7 @@ public final class RaftGroup implements Replica {
         stopLeading();
         election.cancelCampaign();
         diskFence.claimEpoch();
+        quorumPin.discardPin();
         recovery = new Recovery(this);
         requestTicks();
     }
@@ -520,6 +534,7 @@ public final class RaftGroup implements Replica {
     void runMaintenance(long logShareBytes) {
         if (isReady()) {
             monitorVoters();
+            quorumPin.runMaintenance();
             if (leader != null) {
                 leader.checkTimeouts();
             } else {

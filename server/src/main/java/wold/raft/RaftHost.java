@@ -265,6 +265,18 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         return true;
     }
 
+    /**
+     * Prepares the replicas that lack a voter for a start without the marker. Returns the number for which a partner has
+     * yet to vouch. Poll it for 0, with a deadline.
+     */
+    public int pinQuorumsForShutdown() {
+        int pendingCount = 0;
+        for (RaftGroup group : groups) {
+            pendingCount += group.quorumPin.pinForShutdown() ? 1 : 0;
+        }
+        return pendingCount;
+    }
+
     public int getLeaderCount() {
         return (int) groups.stream().filter(group -> group.getLeader() != null).count();
     }
@@ -328,6 +340,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         if (type == RaftMessage.TERM_QUERY && RaftMessage.readFrom(type, body) instanceof RaftMessage.TermQuery query) {
             MessageDispatcher.answerTermQuery(
                     removedGroup != null ? removedGroup : new RaftGroup(loop, shard), senderId, query.nonce());
+        } else if (type == RaftMessage.PIN_QUERY) {
+            MessageDispatcher.dispatchMessage(
+                    removedGroup != null ? removedGroup : new RaftGroup(loop, shard), senderId, type, body);
         } else if (removedGroup == null && (type == RaftMessage.APPEND || type == RaftMessage.VOTE_REQUEST)) {
             getOrCreateGroup(shard).lifecycle.start();
         } else if (removedGroup != null && type == RaftMessage.APPEND) {
@@ -367,10 +382,14 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     private void pollPeers() {
+        loop.maxSuspicionNanos = 0;
         // Handling a change can add peers.
         for (int index = 0; index < loop.peers.size(); index++) {
             Peer peer = loop.peers.get(index);
             Peer.Change change = peer.pollChange();
+            if (peer.isSuspected() && peer.isInUse()) {
+                loop.maxSuspicionNanos = Math.max(loop.maxSuspicionNanos, peer.getStableNanos());
+            }
             if (change != Peer.Change.NONE) {
                 groups.forEach(group -> group.onPeerChanged(peer, change));
             }

@@ -85,6 +85,9 @@ public final class RaftLoop {
     public boolean isShuttingDown;
     public boolean isWarmingUp;
 
+    /** The longest time for which any peer in use has been suspected. */
+    public long maxSuspicionNanos;
+
     /** Whether a sync of the log is overdue. The replicas then neither replicate nor campaign. */
     public boolean isDiskStalled;
 

@@ -1,11 +1,13 @@
 package wold.raft;
 
+import java.util.List;
 import java.util.Map;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
 import wold.raft.log.Configuration;
 import wold.raft.log.DiskEpoch;
+import wold.raft.recovery.QuorumPin;
 import wold.raft.replication.Follower;
 import wold.raft.replication.Progress;
 import wold.raft.replication.SyncReports;
@@ -38,6 +40,8 @@ public sealed interface RaftMessage {
     int RESET_QUERY = 32;
     int RESET_REPLY = 33;
     int BACKLOG_REFUSAL = 34;
+    int PIN_QUERY = 35;
+    int PIN_REPLY = 36;
 
     /** Flag of an acknowledgement: it counts in no quorum. */
     int RECOVERING_FLAG = 1;
@@ -81,6 +85,7 @@ public sealed interface RaftMessage {
      * What vote requests and replies say about their sender. In a pre-vote, {@code term} is not yet incremented.
      *
      * @param isLowPriority whether the sender is starved, and asks only voters that are starved too for a pre-vote
+     * @param vouchingIds the voters with whose votes that of a recovering sender counts, or nothing
      */
     record Ballot(
             boolean isPreVote,
@@ -91,7 +96,8 @@ public sealed interface RaftMessage {
             boolean isLowPriority,
             long lastTerm,
             long lastIndex,
-            long diskEpoch) {
+            long diskEpoch,
+            List<Integer> vouchingIds) {
         void writeTo(ByteWriter writer) {
             writer.writeBoolean(isPreVote)
                     .writeVarint(term)
@@ -100,6 +106,7 @@ public sealed interface RaftMessage {
                     .writeBoolean(isIncomplete)
                     .writeBoolean(isLowPriority);
             writer.writeVarint(lastTerm).writeVarint(lastIndex).writeVarint(diskEpoch);
+            Configuration.writeNodeIds(writer, vouchingIds);
         }
 
         static Ballot readFrom(ByteReader body) {
@@ -112,7 +119,8 @@ public sealed interface RaftMessage {
                     body.readBoolean(),
                     body.readVarlong(),
                     body.readVarlong(),
-                    body.readVarlong());
+                    body.readVarlong(),
+                    Configuration.readNodeIds(body));
         }
     }
 
@@ -186,6 +194,7 @@ public sealed interface RaftMessage {
      * @param leaderLastIndex 0 unless the sender leads
      * @param isConclusive a majority confirmed the sender as leader after the query, and the receiver is a learner
      * @param isIncomplete the sender has no replica, or one that is new or has lost entries
+     * @param vouchedPin see {@link QuorumPin#getVouchedPin}
      */
     record TermReply(
             long nonce,
@@ -194,7 +203,8 @@ public sealed interface RaftMessage {
             long leaderLastIndex,
             boolean isConclusive,
             boolean isIncomplete,
-            Map<Integer, DiskEpoch> diskEpochs)
+            Map<Integer, DiskEpoch> diskEpochs,
+            List<Integer> vouchedPin)
             implements RaftMessage {
         @Override
         public int getType() {
@@ -206,6 +216,7 @@ public sealed interface RaftMessage {
             configuration.writeTo(writer.writeLong(nonce).writeVarint(term));
             writer.writeVarint(leaderLastIndex).writeBoolean(isConclusive).writeBoolean(isIncomplete);
             DiskEpoch.writeEpochs(writer, diskEpochs);
+            Configuration.writeNodeIds(writer, vouchedPin);
         }
     }
 
@@ -354,6 +365,47 @@ public sealed interface RaftMessage {
         }
     }
 
+    /** Names the sender's {@link QuorumPin}. With empty {@code nodeIds}, it asks the receiver to stop vouching. */
+    record PinQuery(long nonce, List<Integer> nodeIds) implements RaftMessage {
+        @Override
+        public int getType() {
+            return PIN_QUERY;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            Configuration.writeNodeIds(writer.writeLong(nonce), nodeIds);
+        }
+    }
+
+    /** The sender's durable state. {@code nodeIds} is empty if it has no pin, or releases it. */
+    record PinReply(
+            long nonce,
+            List<Integer> nodeIds,
+            boolean isVouching,
+            long term,
+            long lastTerm,
+            long lastIndex,
+            long diskEpoch)
+            implements RaftMessage {
+        public static final long NO_REPLICA = -1;
+
+        @Override
+        public int getType() {
+            return PIN_REPLY;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            Configuration.writeNodeIds(writer.writeLong(nonce), nodeIds);
+            writer.writeBoolean(isVouching)
+                    .writeVarint(term)
+                    .writeVarint(lastTerm)
+                    .writeVarint(lastIndex)
+                    .writeLong(diskEpoch);
+        }
+    }
+
     static RaftMessage readFrom(int type, ByteReader body) {
         return switch (type) {
             case REJECTION ->
@@ -377,7 +429,8 @@ public sealed interface RaftMessage {
                         body.readVarlong(),
                         body.readBoolean(),
                         body.readBoolean(),
-                        DiskEpoch.readEpochs(body));
+                        DiskEpoch.readEpochs(body),
+                        Configuration.readNodeIds(body));
             case REMOVAL -> new Removal(body.readVarlong(), body.readVarlong(), Configuration.readFrom(body));
             case SNAPSHOT_CHUNK ->
                 body.readBoolean()
@@ -398,6 +451,16 @@ public sealed interface RaftMessage {
                         body.readVarint(),
                         body.readVarint());
             case BACKLOG_REFUSAL -> new BacklogRefusal(body.readVarlong());
+            case PIN_QUERY -> new PinQuery(body.readLong(), Configuration.readNodeIds(body));
+            case PIN_REPLY ->
+                new PinReply(
+                        body.readLong(),
+                        Configuration.readNodeIds(body),
+                        body.readBoolean(),
+                        body.readVarlong(),
+                        body.readVarlong(),
+                        body.readVarlong(),
+                        body.readLong());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
             case EPOCH_NOTICE -> new EpochNotice(body.readVarlong(), DiskEpoch.readEpochs(body));
             case RESET_QUERY -> new ResetQuery(body.readLong());

@@ -50,6 +50,8 @@ public record ReplicaStatus(
         BOOTSTRAP,
         /** The disk may be old, and the awaited member has not reported its term. */
         TERM_OF_MEMBER,
+        /** The replica has pinned a quorum with the awaited member, which must confirm the release. */
+        PINNED_PARTNER,
         /** A quorum of the voters has lost entries, so the others cannot prove that they hold every commit. */
         LOST_DISKS,
         /** The shard was reset after this replica's log was written. */

@@ -22,7 +22,7 @@ final class ReplicaStatuses {
         Recovery recovery = group.getRecovery();
         Role role = leader != null ? Role.LEADER : group.election.isCampaigning() ? Role.CANDIDATE : Role.FOLLOWER;
         WaitReason waitReason = getWaitReason(group, leader, recovery);
-        int awaitedNodeId = recovery == null ? NO_NODE : recovery.getAwaitedNodeId();
+        int awaitedNodeId = recovery == null ? group.quorumPin.findBlockingPartner() : recovery.getAwaitedNodeId();
         return new ReplicaStatus(
                 group.shard,
                 role,
@@ -63,7 +63,9 @@ final class ReplicaStatuses {
         } else if (recovery != null && !recovery.hasAdoptedTerm()) {
             return WaitReason.TERM_OF_MEMBER;
         } else if (group.getLeaderId() == NO_NODE) {
-            return WaitReason.ELECTION;
+            return recovery == null && group.quorumPin.findBlockingPartner() != NO_NODE
+                    ? WaitReason.PINNED_PARTNER
+                    : WaitReason.ELECTION;
         }
         // Leaders pause a full follower, whose node reports the full disk instead and still serves its clients.
         boolean isCatchingUp = recovery != null || (group.follower.isCatchingUp() && !group.loop.isDiskFull);

@@ -21,6 +21,7 @@ import wold.simulation.fault.FaultPlan;
 import wold.simulation.fault.ForeignDiskFault;
 import wold.simulation.fault.MemorySnapshotFault;
 import wold.simulation.fault.MoveDiskLossFault;
+import wold.simulation.fault.OutageRestartFault;
 import wold.simulation.fault.RandomRanges;
 import wold.simulation.fault.SpareMachineFault;
 import wold.simulation.workload.ConflictModeDriver;
@@ -100,7 +101,7 @@ final class SeedRunner {
         faults.stopFaults();
         simulation.firstFaultNanos = faults.getFirstFaultNanos();
         if (!plan.losesMachines() && !plan.changesMembers()) {
-            injectFinalFault();
+            injectFinalFault(workload);
         }
         httpWorkloads.forEach(HttpWorkload::stopClients);
         workload.stopClients();
@@ -137,7 +138,7 @@ final class SeedRunner {
     }
 
     /** Draws at most one of the faults that the protocol tolerates only in an otherwise healthy cluster. */
-    private void injectFinalFault() {
+    private void injectFinalFault(RandomWorkload workload) {
         if (scheduler.drawChance(0.15)) {
             injectIfHealthy(MemorySnapshotFault::injectFault);
         } else if (scheduler.drawChance(0.15)) {
@@ -148,6 +149,8 @@ final class SeedRunner {
             injectIfHealthy(_ -> MoveDiskLossFault.injectFault(cluster, simulation.inspector));
         } else if (scheduler.drawChance(0.1)) {
             injectIfHealthy(ForeignDiskFault::injectFault);
+        } else if (scheduler.drawChance(0.2)) {
+            injectIfHealthy(_ -> OutageRestartFault.injectFault(cluster, site -> writeEveryKey(workload, site)));
         }
     }
 
@@ -164,13 +167,17 @@ final class SeedRunner {
 
     /** Commits a write of all keys through each remaining site, so no shard is stuck and no item stays marked. */
     private void writeEveryKey(RandomWorkload workload) {
+        for (int site = 0; site < Topology.SITE_COUNT; site++) {
+            if (!cluster.listSite(site).isEmpty()) {
+                writeEveryKey(workload, site);
+            }
+        }
+    }
+
+    private void writeEveryKey(RandomWorkload workload, int site) {
         List<Mutation> mutations = workload.getKeys().stream()
                 .map(key -> Mutation.createAppend(key, 1, new Condition.Always()))
                 .toList();
-        for (int site = 0; site < Topology.SITE_COUNT; site++) {
-            if (!cluster.listSite(site).isEmpty()) {
-                simulation.commitTransaction(site, mutations, workload::createRequestId);
-            }
-        }
+        simulation.commitTransaction(site, mutations, workload::createRequestId);
     }
 }

@@ -6,7 +6,10 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import wold.metadata.MapStatus;
+import wold.node.NodeSettings;
+import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
 
 /** An operator who adds, removes and replaces nodes, and switches a machine off once the map lists it as removed. */
@@ -104,5 +107,35 @@ public final class SimulatedOperator {
                 pollRemoval(machine);
             }
         });
+    }
+
+    /** From now on, restarts with {@code --trust-disk} each node whose status says that it waits for a destroyed partner. */
+    public void discardPinsOfDestroyedPartners() {
+        for (SimulatedLoop loop : cluster.listLoops()) {
+            if (loop.process.isAlive()
+                    && loop.getNodeLoop().getRaft().listStatuses().stream()
+                            .anyMatch(status -> status.waitReason() == ReplicaStatus.WaitReason.PINNED_PARTNER
+                                    && cluster.machines
+                                            .get(status.awaitedNodeId() - 1)
+                                            .isDestroyed())) {
+                restartWithTrustedDisk(loop.process.machine);
+            }
+        }
+        cluster.scheduler.scheduleTask(Scheduler.SECOND, this::discardPinsOfDestroyedPartners);
+    }
+
+    private void restartWithTrustedDisk(SimulatedMachine machine) {
+        cluster.scheduler.recordEvent("operator.trustDisk", machine);
+        UnaryOperator<NodeSettings> adjustSettings = machine.adjustSettings;
+        machine.adjustSettings = settings -> adjustSettings.apply(new NodeSettings(
+                settings.transport(),
+                settings.forwarding(),
+                settings.storage().withTrustDisk(true),
+                settings.raft(),
+                settings.transaction(),
+                settings.placement()));
+        machine.killProcess(SimulatedMachine.UNTIL_STARTED);
+        machine.startProcess();
+        machine.adjustSettings = adjustSettings;
     }
 }

@@ -84,4 +84,22 @@ class ProtocolModelsTest {
         assertThat(ReplicaModel.runScenarios("without " + rule, EnumSet.complementOf(EnumSet.of(rule))))
                 .isFalse();
     }
+
+    /** The other four rules of a pin need up to 20,000 schedules, and are left to the long search. */
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "PIN_EXCLUDES_SENDERS",
+                "VOUCH_AFTER_LOG",
+                "VOUCH_AFTER_TERM",
+                "RELEASE_NEEDS_EVERY_PARTNER",
+                "RECOVERY_DISCARDS_PIN",
+                "VOUCHED_RECOVERY_RESTORES_PIN"
+            })
+    void findsAViolationWithoutAPinRule(ReplicaModel.Rule rule) {
+        var rules = EnumSet.complementOf(EnumSet.of(rule));
+        assertThat(LongStream.range(0, 20_000)
+                        .anyMatch(seed -> ReplicaModel.runSchedule(seed, ReplicaModel.Operation.PINS, rules) != null))
+                .isTrue();
+    }
 }

@@ -2,6 +2,7 @@ package wold.raft.election;
 
 import static wold.runtime.PeerStatus.NO_NODE;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -319,16 +320,27 @@ public final class Election {
         }
     }
 
-    /** A recovering replica may have lost committed entries, so its vote counts only if every voter agrees. */
+    /** A recovering replica may have lost committed entries, so its vote counts only if every voter agrees, or all that vouch for it. */
     private boolean hasWon(Map<Integer, Ballot> ballots) {
         Configuration configuration = group.getConfiguration();
         int regularWeight = 0;
         for (int nodeId : configuration.voters()) {
-            Ballot ballot = ballots.get(nodeId);
-            regularWeight += ballot != null && !ballot.isRecovering() ? configuration.getWeight(nodeId) : 0;
+            regularWeight += isRegularVote(ballots, nodeId) ? configuration.getWeight(nodeId) : 0;
         }
         return (ballots.keySet().containsAll(configuration.voters()) && !hasIncompleteQuorum(ballots))
-                || (!group.isRecovering() && regularWeight >= configuration.getQuorumWeight());
+                || (isRegularVote(ballots, loop.nodeId) && regularWeight >= configuration.getQuorumWeight());
+    }
+
+    /** The partners that have vouched for a recovering voter hold every entry that it may have lost. */
+    private static boolean isRegularVote(Map<Integer, Ballot> ballots, int nodeId) {
+        Ballot ballot = ballots.get(nodeId);
+        if (ballot == null || !ballot.isRecovering()) {
+            return ballot != null;
+        }
+        return !ballot.vouchingIds().isEmpty()
+                && ballot.vouchingIds().stream()
+                        .map(ballots::get)
+                        .allMatch(other -> other != null && !other.isRecovering());
     }
 
     /** A voter's recovery has checked this only for the newest configuration, and this candidate's may be older. */
@@ -350,7 +362,8 @@ public final class Election {
                 isLowPriority(),
                 group.log.getLastTerm(),
                 group.log.getLastIndex(),
-                group.diskFence.getOwnEpoch());
+                group.diskFence.getOwnEpoch(),
+                group.getRecovery() == null ? List.of() : group.getRecovery().getVouchingIds());
     }
 
     private boolean isLowPriority() {

@@ -126,12 +126,12 @@ public record Configuration(
                 diskEpochs);
     }
 
-    private static void writeNodeIds(ByteWriter writer, List<Integer> nodeIds) {
+    public static void writeNodeIds(ByteWriter writer, List<Integer> nodeIds) {
         writer.writeVarint(nodeIds.size());
         nodeIds.forEach(writer::writeVarint);
     }
 
-    private static List<Integer> readNodeIds(ByteReader reader) {
+    public static List<Integer> readNodeIds(ByteReader reader) {
         var nodeIds = new ArrayList<Integer>();
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
             nodeIds.add(reader.readVarint());

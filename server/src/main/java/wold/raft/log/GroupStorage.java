@@ -23,6 +23,7 @@ public final class GroupStorage {
     private static final int SPAN_RECORD = 2;
     private static final int DISK_EPOCHS_RECORD = 3;
     private static final int SPAN_PART_RECORD = 4;
+    private static final int PIN_RECORD = 5;
     private static final int ROW_VERSION = 2;
     private static final byte[] ROW_KEY = new byte[5];
 
@@ -37,6 +38,11 @@ public final class GroupStorage {
     private final Int2ObjectHashMap<DiskEpoch> diskEpochsByNodeId = new Int2ObjectHashMap<>();
     private final List<OffHeapBlock> replayedParts = new ArrayList<>();
     private HardState hardState;
+    private PinState pinState = PinState.NONE;
+
+    /** Spares the hot path the load of {@code pinState}. */
+    private boolean isPinned;
+
     private boolean hasUnwrittenEpochs;
     private long lastBatch;
     /** A committed position that is durable once {@code witnessBatch} is synced, or index 0. */
@@ -92,6 +98,25 @@ public final class GroupStorage {
 
     public void writeDiskIdentity(long diskIdentity) {
         writeHardState(hardState.withDiskIdentity(diskIdentity));
+    }
+
+    public PinState getPinState() {
+        return pinState;
+    }
+
+    public boolean isPinned() {
+        return isPinned;
+    }
+
+    public void writePinState(PinState newPinState) {
+        setPinState(newPinState);
+        pinState.writeTo(storage.beginRecord(shard).writeByte(PIN_RECORD));
+        endRecord();
+    }
+
+    private void setPinState(PinState newPinState) {
+        pinState = newPinState;
+        isPinned = !newPinState.nodeIds().isEmpty();
     }
 
     public DiskEpoch getDiskEpoch(int nodeId) {
@@ -197,6 +222,7 @@ public final class GroupStorage {
                 }
             }
             case DISK_EPOCHS_RECORD -> diskEpochsByNodeId.putAll(DiskEpoch.readEpochs(body));
+            case PIN_RECORD -> setPinState(PinState.readFrom(body));
             case SPAN_RECORD -> replaySpan(body, maxHeapBytes);
             case SPAN_PART_RECORD -> replayPart(body, maxHeapBytes);
             default -> throw new DecodingException("unknown raft record format=" + format + ", shard=" + shard);

@@ -2,6 +2,7 @@ package wold.raft.recovery;
 
 import static wold.runtime.PeerStatus.NO_NODE;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,6 +19,8 @@ import wold.runtime.Generations;
  * of all other members as one in which it has voted. It then catches up with a leader of at least that term, through
  * the last index that this leader had after the query, or wins an election with every voter.
  *
+ * <p>The partners of a {@link QuorumPin} that all vouch for the replica take the place of all other members.
+ *
  * <p>The replies prove nothing if half of the voters are incomplete, because those alone may have elected a
  * leader and committed entries. The replica then adopts no term, and so neither votes nor counts in a quorum.
  */
@@ -31,6 +34,7 @@ public final class Recovery {
     /** The newest configuration known from the log or from any reply. */
     private Configuration configuration;
 
+    private List<Integer> vouchingIds = List.of();
     private long highestTerm;
     private long targetTerm;
     private long targetIndex;
@@ -49,6 +53,10 @@ public final class Recovery {
 
     public boolean hasAdoptedTerm() {
         return hasAdoptedTerm;
+    }
+
+    public List<Integer> getVouchingIds() {
+        return vouchingIds;
     }
 
     public boolean isQuorumLost() {
@@ -116,7 +124,7 @@ public final class Recovery {
             repliesByNodeId.put(senderId, reply);
             highestTerm = Math.max(highestTerm, reply.term());
             discardOutdatedReplies();
-            if (reply.isConclusive()) {
+            if (reply.isConclusive() || !listVouchingPartners().isEmpty()) {
                 adoptTerm();
             } else if (getAwaitedNodeId() == NO_NODE) {
                 evaluateReplies();
@@ -244,7 +252,36 @@ public final class Recovery {
         adoptTerm();
     }
 
+    /** Returns the pinned quorum whose other members all vouch for this replica, or nothing. */
+    private List<Integer> findVouchedPin() {
+        return repliesByNodeId.values().stream()
+                .map(RaftMessage.TermReply::vouchedPin)
+                .filter(pin -> !pin.isEmpty() && pin.stream().allMatch(id -> id == loop.nodeId || hasVouched(id, pin)))
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    private boolean hasVouched(int nodeId, List<Integer> pin) {
+        RaftMessage.TermReply reply = repliesByNodeId.get(nodeId);
+        return reply != null
+                && reply.vouchedPin().equals(pin)
+                && Generations.getGeneration(reply.term()) == Generations.getGeneration(group.getTerm());
+    }
+
+    /** A replica that is known to have lost entries asks every member, since one may know that a partner has lost some too. */
+    private List<Integer> listVouchingPartners() {
+        return group.storage.getHardState().isIncomplete()
+                ? List.of()
+                : findVouchedPin().stream().filter(id -> id != loop.nodeId).toList();
+    }
+
     private void adoptTerm() {
+        vouchingIds = listVouchingPartners();
+        List<Integer> pin = findVouchedPin();
+        if (!pin.isEmpty()) {
+            group.quorumPin.pinQuorum(pin);
+            loop.reachFaultPoint("raft.afterVouchedRecovery");
+        }
         isAwaitingBootstrap = false;
         hasAdoptedTerm = true;
         isQuorumLost = false;

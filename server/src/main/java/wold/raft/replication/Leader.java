@@ -545,7 +545,8 @@ public final class Leader {
                                 log.getLastIndex(),
                                 true,
                                 false,
-                                group.diskFence.copyDurableEpochs()));
+                                group.diskFence.copyDurableEpochs(),
+                                List.of()));
             }
         });
         learnerQueries.values().removeIf(query -> query.round() <= confirmedRound);

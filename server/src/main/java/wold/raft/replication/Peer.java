@@ -84,7 +84,7 @@ public final class Peer {
         }
     }
 
-    private boolean isInUse() {
+    public boolean isInUse() {
         return loop.nowNanos - useNanos <= loop.settings.electionTimeoutNanos();
     }
 

@@ -489,6 +489,10 @@ public final class Progress {
     }
 
     private void sendAppend(RaftLog source, long previousIndex, long endIndex) {
+        if (group.isVoterOutsidePin(nodeId)) {
+            // The member would infer commits that this leader's partners lack.
+            return;
+        }
         long unsyncedBatch = leader.getUnsyncedBatch();
         long backlogBytes = previousIndex < Math.min(endIndex, group.getCommitIndex())
                 ? group.spilledLog.estimateByteCount(previousIndex, group.getCommitIndex())

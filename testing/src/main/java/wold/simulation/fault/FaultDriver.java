@@ -1,6 +1,7 @@
 package wold.simulation.fault;
 
 import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
 import java.util.ArrayList;
@@ -99,6 +100,9 @@ public final class FaultDriver {
             scheduler.recordEvent("fault.DESTROY_SITE", damagedSite);
             cluster.listSite(damagedSite).forEach(SimulatedMachine::destroyMachine);
         }
+        if (plan.losesMachines()) {
+            operator.discardPinsOfDestroyedPartners();
+        }
         pendingRepairs.forEach(Runnable::run);
         pendingRepairs.clear();
         for (SimulatedMachine machine : cluster.listMachines(ANY_MACHINE)) {
@@ -154,6 +158,7 @@ public final class FaultDriver {
                 killSuccessiveLeaders(machine, STORM_LEADER_COUNT);
             }
             case QUORUM_SWITCH -> switchQuorum(machine.site, durationNanos);
+            case PINNED_OUTAGE -> rebootInPinnedOutage(machine, durationNanos);
             case SLOW_DISK -> drawGroup(machine).forEach(target -> slowDownDisk(target, durationNanos));
             case CRASH_WITH_UNSYNCED_LOG -> crashWithUnsyncedLog(machine, durationNanos);
             case FULL_DISK -> drawGroup(machine).forEach(target -> fillDisk(target, durationNanos));
@@ -205,6 +210,9 @@ public final class FaultDriver {
         if (process != null) {
             process.loops.forEach(
                     loop -> loop.execute(() -> loop.getNodeLoop().getRaft().beginShutdown()));
+            if (!plan.losesMachines()) {
+                OutageRestartFault.pinQuorums(machine, durationNanos / 2);
+            }
             process.scheduleTask(durationNanos / 2, () -> machine.killProcess(durationNanos / 2));
         }
     }
@@ -279,6 +287,32 @@ public final class FaultDriver {
             if (active) {
                 followers.forEach(follower -> follower.killProcess(MIN_DURATION_NANOS));
                 scheduleRepair(durationNanos, cluster.isolateSite(leaderSite));
+            }
+        });
+    }
+
+    /** The machine pins its quorums in an outage, and reboots on its disk or a copy. The partition then moves to its partners. */
+    private void rebootInPinnedOutage(SimulatedMachine machine, long durationNanos) {
+        if (plan.losesMachines()) {
+            return;
+        }
+        int siteOffset = scheduler.random.nextInt(1, Topology.SITE_COUNT);
+        long outageNanos = SECOND + 2 * durationNanos;
+        Runnable reconnectSite = cluster.isolateSite((machine.site + siteOffset) % Topology.SITE_COUNT);
+        OutageRestartFault.pinQuorums(machine, outageNanos);
+        scheduler.scheduleTask(scheduler.random.nextLong(SECOND / 2, outageNanos + durationNanos), () -> {
+            if (active) {
+                if (plan.faults().contains(Fault.OLD_DISK) && scheduler.random.nextBoolean()) {
+                    copyOrRestoreDisk(machine, durationNanos / 4);
+                }
+                machine.cutPower(durationNanos / 4);
+            }
+        });
+        scheduleRepair(outageNanos, () -> {
+            reconnectSite.run();
+            if (active) {
+                scheduleRepair(
+                        durationNanos, cluster.isolateSite((machine.site + 2 * siteOffset) % Topology.SITE_COUNT));
             }
         });
     }

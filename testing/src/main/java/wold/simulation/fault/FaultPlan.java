@@ -15,7 +15,7 @@ import wold.simulation.Scheduler;
  * @param faultPointPrefix selects the fault points that a fault may wait for
  * @param hasDuplicates whether the network may deliver a frame twice
  * @param losesMachines whether machines are destroyed permanently. A replica that cannot trust its disk then waits for
- *     them forever, by design, so such a seed keeps the other sites' markers and disks intact
+ *     them forever, by design, so such a seed keeps the other sites' markers and disks intact, and orders no pin of a quorum
  * @param losesSite whether a whole site is destroyed at the end of the safety phase
  */
 public record FaultPlan(
@@ -48,6 +48,7 @@ public record FaultPlan(
         STALE_LEADER,
         ELECTION_STORM,
         QUORUM_SWITCH,
+        PINNED_OUTAGE,
         SLOW_DISK,
         CRASH_WITH_UNSYNCED_LOG,
         FULL_DISK,

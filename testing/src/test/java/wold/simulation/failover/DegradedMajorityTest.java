@@ -21,6 +21,7 @@ import wold.simulation.Scenario;
 import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulatedMachine;
 import wold.simulation.fault.NetworkFaults;
+import wold.simulation.fault.OutageRestartFault;
 import wold.transaction.protocol.Result;
 
 /** A fault in site a while other machines restart or are starved. Expected failures follow their control. */
@@ -49,7 +50,9 @@ class DegradedMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "H5: a rebooted node waits for the absent site", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "H5: before the pin, a rebooted node waits for the absent site",
+            withExceptions = AssertionError.class)
     void commitsAfterRebootDuringSiteOutage() {
         assertCommitDuringSiteOutage(machine -> machine.cutPower(DOWNTIME_NANOS));
     }
@@ -60,9 +63,31 @@ class DegradedMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "H5: a suspended node waits for the absent site", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "H5: before the pin, a suspended node waits for the absent site",
+            withExceptions = AssertionError.class)
     void commitsAfterSuspensionDuringSiteOutage() {
         assertCommitDuringSiteOutage(machine -> machine.getProcess().suspendFor(DOWNTIME_NANOS));
+    }
+
+    @Test
+    void commitsAfterRebootLateInSiteOutage() {
+        assertCommitDuringSiteOutage(35 * SECOND, machine -> machine.cutPower(DOWNTIME_NANOS));
+    }
+
+    @Test
+    void commitsAfterSuspensionLateInSiteOutage() {
+        assertCommitDuringSiteOutage(
+                35 * SECOND, machine -> machine.getProcess().suspendFor(DOWNTIME_NANOS));
+    }
+
+    @Test
+    void commitsAfterOrderlyRebootEarlyInSiteOutage() {
+        assertCommitDuringSiteOutage(machine -> {
+            OutageRestartFault.pinQuorums(machine, SECOND);
+            scenario.scheduler.runFor(SECOND);
+            machine.cutPower(DOWNTIME_NANOS);
+        });
     }
 
     @Test
@@ -109,9 +134,13 @@ class DegradedMajorityTest {
     }
 
     private void assertCommitDuringSiteOutage(Consumer<SimulatedMachine> fault) {
+        assertCommitDuringSiteOutage(5 * SECOND, fault);
+    }
+
+    private void assertCommitDuringSiteOutage(long faultDelayNanos, Consumer<SimulatedMachine> fault) {
         scenario.scheduler.runFor(5 * SECOND);
         cluster.isolateSite(SITE_A);
-        scenario.scheduler.runFor(5 * SECOND);
+        scenario.scheduler.runFor(faultDelayNanos);
         fault.accept(cluster.listSite(SITE_B).getFirst());
         scenario.scheduler.runFor(2 * DOWNTIME_NANOS);
         assertCommitWithin(60 * SECOND);

@@ -265,6 +265,10 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             case TERM_OF_MEMBER ->
                 "cannot prove that its disk is current, and waits for "
                         + getNodeName(nodes.stream().map(NodeView::node), replica.awaitedNodeId());
+            case PINNED_PARTNER ->
+                "pinned its quorum during an outage, and waits for "
+                        + getNodeName(nodes.stream().map(NodeView::node), replica.awaitedNodeId())
+                        + " (start that node, if necessary on an empty disk)";
             case BOOTSTRAP -> NodeReport.BOOTSTRAP_ADVICE;
             case LOST_DISKS -> NodeReport.LOST_DISKS_ADVICE;
             case OBSOLETE_DISK -> NodeReport.OBSOLETE_DISK_ADVICE;

@@ -65,6 +65,20 @@ class LocalClusterTest {
     }
 
     @Test
+    void servesAfterAnOrderlyRebootDuringASiteOutage() throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(6)))) {
+            cluster.killNode("a0");
+            waitForStatus(cluster, ClusterStatus::isServing);
+            assertThat(callCluster(cluster, "CancelTransaction")).isEqualTo("UNKNOWN");
+            cluster.stopNode("b0");
+            Files.delete(cluster.getMarkerFile("b0"));
+            cluster.startNode("b0");
+            waitForStatus(cluster, ClusterStatus::isServing);
+            assertThat(callCluster(cluster, "DescribeTransaction")).isEqualTo("UNKNOWN");
+        }
+    }
+
+    @Test
     void stopsNodeThatWasRestartedDuringItsRemoval() throws IOException {
         try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withBasePort(FreePorts.findRange(8)))) {
             // While their only target is down, the remaining moves cannot finish.

@@ -1,0 +1,231 @@
+package wold.raft.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.raft.FakeStorage;
+import wold.raft.RaftMessage;
+import wold.raft.RaftSettings;
+import wold.raft.ReplicaStatus.WaitReason;
+import wold.raft.TestCluster;
+import wold.raft.TestNode;
+import wold.runtime.DiskTrust;
+
+/** Node 1 is absent, so node 2 leads. The state machines check that no commit is lost. */
+class QuorumPinTest {
+    private static final int PIN_MILLIS = 32_000;
+
+    private TestCluster cluster = TestCluster.startCluster(3, 4, 1, RaftSettings.DEFAULT);
+
+    @AfterEach
+    void assertConvergence() {
+        cluster.isLost = _ -> false;
+        cluster.isolatedNodeIds.clear();
+        cluster.nodes.stream().filter(node -> node.host == null).forEach(TestNode::start);
+        cluster.runUntil(20_000, cluster::hasConverged);
+    }
+
+    @Test
+    void commitsAfterEachSurvivorRebootsInTurn() {
+        startOutage();
+        for (int nodeId : new int[] {2, 3, 3, 2}) {
+            rebootNode(nodeId);
+            assertCommit();
+        }
+    }
+
+    @Test
+    void commitsAfterARebootWithThreeOfFiveVoters() {
+        cluster = TestCluster.startCluster(5, 5, 1, RaftSettings.DEFAULT);
+        cluster.getNode(4).crash();
+        startOutage();
+        for (int nodeId : new int[] {2, 3, 5}) {
+            rebootNode(nodeId);
+            assertCommit();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void commitsAfterAnOrderlyRebootEarlyInAnOutage(int nodeId) {
+        cluster.getNode(1).crash();
+        cluster.runFor(2_000);
+        TestNode node = cluster.getNode(nodeId);
+        node.host.beginShutdown();
+        cluster.runUntil(2_000, () -> node.host.getLeaderCount() == 0);
+        cluster.runUntil(1_000, () -> node.host.pinQuorumsForShutdown() == 0);
+        rebootNode(nodeId);
+        assertCommit();
+    }
+
+    @Test
+    void pinsNothingInAShutdownWithoutAnOutage() {
+        assertThat(cluster.getNode(2).host.pinQuorumsForShutdown()).isZero();
+        cluster.getNode(1).crash();
+        assertCommit();
+    }
+
+    @Test
+    void vouchesAfterACheckpointAndAProcessRestart() {
+        startOutage();
+        TestNode partner = cluster.getNode(3);
+        cluster.getNode(2).crash();
+        partner.runIteration(partner.storage::startCheckpoint);
+        cluster.runFor(1_000);
+        partner.crash();
+        partner.start();
+        rebootNode(2);
+        assertCommit();
+    }
+
+    @Test
+    void waitsAfterACrashBeforeThePin() {
+        cluster.getNode(1).crash();
+        cluster.runFor(20_000);
+        rebootNode(2);
+        assertWaits(2, WaitReason.TERM_OF_MEMBER, 1);
+    }
+
+    @Test
+    void waitsAfterBothSurvivorsReboot() {
+        startOutage();
+        cluster.getNode(3).crash();
+        rebootNode(2);
+        rebootNode(3);
+        assertWaits(2, WaitReason.TERM_OF_MEMBER, 1);
+    }
+
+    @Test
+    void waitsWithAnEmptyDisk() {
+        startOutage();
+        cluster.getNode(2).replaceDisk(new FakeStorage.Disk());
+        cluster.getNode(2).start();
+        assertWaits(2, WaitReason.TERM_OF_MEMBER, 1);
+    }
+
+    @Test
+    void doesNotVouchWithoutThePartnersEntries() {
+        cluster.isLost = envelope -> envelope.targetId() == 3 && envelope.type() == RaftMessage.APPEND;
+        assertCommit();
+        cluster.getNode(1).crash();
+        cluster.runFor(PIN_MILLIS);
+        rebootNode(2);
+        assertWaits(2, WaitReason.TERM_OF_MEMBER, 1);
+    }
+
+    /** The partner would still vouch for a copy of this disk that lacks the commits. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formsNoQuorumWithTheReturningVoterWhileThePartnerIsAway(boolean reboots) {
+        startOutage();
+        if (reboots) {
+            // Only the recovery can then restore the pin.
+            cluster.isLost = envelope -> envelope.type() == RaftMessage.PIN_QUERY;
+            rebootNode(2);
+            assertCommit();
+        }
+        cluster.getNode(3).crash();
+        cluster.runFor(2_000);
+        cluster.getNode(1).start();
+        assertWaits(2, WaitReason.PINNED_PARTNER, 3);
+    }
+
+    @Test
+    void sendsNoEntryToTheReturningVoterBeforeThePartnerHasConfirmedTheRelease() {
+        startOutage();
+        long lastIndex = cluster.getNode(2).getStatus(0).lastIndex();
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.PIN_QUERY;
+        cluster.getNode(1).start();
+        assertCommit();
+        assertThat(cluster.getNode(1).getStatus(0).lastIndex()).isLessThan(lastIndex);
+    }
+
+    @Test
+    void survivesTheLossOfThePartnerSoonAfterTheVoterHasReturned() {
+        startOutage();
+        cluster.getNode(1).start();
+        cluster.runFor(300);
+        cluster.getNode(3).crash();
+        assertCommit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void operatorEndsTheWaitForALostPartner(boolean trustsDisk) {
+        startOutage();
+        cluster.getNode(3).replaceDisk(new FakeStorage.Disk());
+        cluster.getNode(1).start();
+        if (trustsDisk) {
+            cluster.getNode(2).crash();
+            cluster.getNode(2).diskTrust = DiskTrust.TRUSTED;
+        }
+        cluster.getNode(trustsDisk ? 2 : 3).start();
+        assertCommit();
+    }
+
+    @Test
+    void replacesTheAbsentVoterAndThenSurvivesTheLossOfThePartner() {
+        startOutage();
+        cluster.desiredVoters = new int[] {2, 3, 4};
+        cluster.runUntil(10_000, cluster::hasConverged);
+        cluster.getNode(3).crash();
+        assertCommit();
+    }
+
+    /** Node 3 alone pins a quorum, and misses the replacement of node 1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasesThePinForAVoterThatItsConfigurationLacks(boolean isCandidate) {
+        cluster.isolatedNodeIds.add(1);
+        cluster.isLost = envelope -> envelope.senderId() == 3 || envelope.targetId() == 3;
+        cluster.runFor(1_000);
+        assertThat(cluster.getNode(3).host.pinQuorumsForShutdown()).isOne();
+        cluster.runFor(100);
+        cluster.getNode(3).crash();
+        cluster.isolatedNodeIds.clear();
+        cluster.isLost = _ -> false;
+        cluster.desiredVoters = new int[] {2, 3, 4};
+        cluster.leaderPreference = List.of(4, 2, 3, 1);
+        cluster.runUntil(
+                20_000,
+                () -> cluster.isEveryShardServedBy(4) && cluster.getNode(1).getStatus(0) == null);
+        cluster.getNode(1).crash();
+        if (isCandidate) {
+            rebootNode(2);
+        }
+        cluster.getNode(3).start();
+        cluster.runUntil(5_000, cluster::hasConverged);
+    }
+
+    private void startOutage() {
+        cluster.getNode(1).crash();
+        cluster.runFor(2_000);
+        cluster.runUnderLoad(PIN_MILLIS);
+    }
+
+    private void rebootNode(int nodeId) {
+        TestNode node = cluster.getNode(nodeId);
+        node.replaceDisk(node.disk);
+        cluster.runFor(5_000);
+        node.start();
+    }
+
+    private void assertCommit() {
+        cluster.runFor(3_000);
+        assertThat(cluster.findLeader(0)).isNotNull();
+        long committedIndex = cluster.getHistory(0).maxCommittedIndex;
+        cluster.appendCommands(1);
+        cluster.runUntil(1_000, () -> cluster.getHistory(0).maxCommittedIndex > committedIndex);
+    }
+
+    private void assertWaits(int nodeId, WaitReason expectedReason, int expectedAwaitedId) {
+        cluster.runFor(2 * PIN_MILLIS);
+        assertThat(cluster.findLeader(0)).isNull();
+        assertThat(cluster.getNode(nodeId).getStatus(0).waitReason()).isEqualTo(expectedReason);
+        assertThat(cluster.getNode(nodeId).getStatus(0).awaitedNodeId()).isEqualTo(expectedAwaitedId);
+    }
+}
