@@ -2,7 +2,6 @@ package wold.raft;
 
 import static wold.runtime.PeerStatus.NO_NODE;
 
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
@@ -543,24 +542,6 @@ public final class RaftGroup implements Replica {
             }
             if (leader != null && leader.isReconciliationDue()) {
                 Reconciler.reconcileMembers(this, leader);
-            }
-            for (int nodeId : configuration.voters()) {
-                if (QuorumPin.design.equals("removal")
-                        && leader != null
-                        && leader.isServing()
-                        && isConfigurationCommitted()
-                        && configuration.voters().size() == 3
-                        && nodeId != loop.nodeId
-                        && loop.getPeer(nodeId).isSuspected()
-                        && loop.getPeer(nodeId).getStableNanos() > QuorumPin.getTimeoutNanos(loop.settings)) {
-                    leader.appendConfiguration(
-                            configuration.voters().stream()
-                                    .filter(id -> id != nodeId)
-                                    .toList(),
-                            List.of(nodeId),
-                            List.of());
-                    leader.recordSettledPlacement(-1);
-                }
             }
             compactLog(logShareBytes);
             if (recovery == null) {

@@ -28,16 +28,12 @@ public final class QuorumPin {
     /** The election timeouts of absence before a pin. In a shorter outage, a change of the partition is likelier than a reboot. */
     private static final int TIMEOUTS_BEFORE_PIN = 6;
 
-    /** One of none, pin, shutdown and removal. The last one has only its costs, since nobody vouches in it. */
-    public static String design = "pin";
-
     private final RaftLoop loop;
     private final RaftGroup group;
 
     /** Each partner's first valid reply to {@code nonce}. A follower under load might never reach the latest one's position. */
     private final Map<Integer, PinReply> repliesByNodeId = new TreeMap<>();
 
-    private long holdNanos;
     private long nonce;
     private long queryNanos;
 
@@ -73,9 +69,6 @@ public final class QuorumPin {
             return false;
         }
         pinIfMinimal(0);
-        if (design.equals("shutdown") && !group.storage.isPinned()) {
-            pinQuorum(List.of(loop.nodeId, group.getConfiguration().voters().getLast()));
-        }
         return !getState().getActiveIds().isEmpty()
                 && listPartners().stream().noneMatch(this::isSuspected)
                 && !listPartners().stream().allMatch(this::isVouchedBy);
@@ -91,7 +84,6 @@ public final class QuorumPin {
         }
         // A partner that is down may need this replica to vouch, and could not complete the release anyway.
         if (!getState().isReleasing()
-                && !(design.equals("shutdown") && (loop.isShuttingDown || loop.nowNanos < holdNanos))
                 && (hasOutsideRequest || hasOtherReachableVoter())
                 && listPartners().stream().allMatch(id -> loop.placement.isRemoved(id) || !isSuspected(id))) {
             replaceState(getState().withRelease());
@@ -130,10 +122,6 @@ public final class QuorumPin {
             return;
         } else {
             pinIfMinimal(0);
-            if (design.equals("shutdown") && !group.storage.isPinned()) {
-                pinQuorum(query.nodeIds());
-                holdNanos = loop.nowNanos + 2 * loop.settings.heartbeatNanos();
-            }
             if (getVouchedPin(senderId).isEmpty()) {
                 queryNanos = 0;
             }
@@ -218,8 +206,6 @@ public final class QuorumPin {
         Configuration configuration = group.getConfiguration();
         if (group.storage.isPinned()
                 || group.isRecovering()
-                || design.equals("none")
-                || design.equals("removal")
                 || loop.storage.isLogSpaceLow()
                 || !configuration.isVoter(loop.nodeId)
                 || !configuration.exchangedVoters().isEmpty()) {
