@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.item.ShardRanges;
 import wold.node.recovery.ResetPlan;
 import wold.simulation.Scheduler;
 import wold.simulation.SimulatedCluster;
@@ -25,8 +27,18 @@ class ShardResetTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void finishesEveryRequestAndReleasesEveryMarkAfterAReset(long seed) {
+        resetShardsUnderLoad(seed, ShardRanges.createEqual(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void recoversUnequalRangesWhoseMetadataGroupIsNotTheLast(long seed) {
+        resetShardsUnderLoad(seed, new ShardRanges(new long[] {0, 1L << 29, 1L << 31}, new int[] {3, 0, 2}, 1));
+    }
+
+    private static void resetShardsUnderLoad(long seed, ShardRanges ranges) {
         var scheduler = new Scheduler(seed, null);
-        var simulation = new Simulation(scheduler, SimulationSettings.createStandard(2, 3));
+        var simulation = new Simulation(scheduler, SimulationSettings.createStandard(2, 3), ranges);
         SimulatedCluster cluster = simulation.cluster;
         var workload = new RandomWorkload(cluster, simulation.client, List.of(simulation.startCluster()));
         int nodeIndex = scheduler.random.nextInt(2);
@@ -46,6 +58,7 @@ class ShardResetTest {
         var driver = new ResetDriver(cluster);
         ResetPlan plan = driver.createPlan();
         assertThat(plan.orders()).hasSize(2);
+        assertThat(plan.metadataShard()).isEqualTo(ranges.getMetadataShard());
         driver.executePlan(plan);
         scheduler.runFor(3 * SECOND);
 
