@@ -159,6 +159,11 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
+    public void endPeriodicEntry() {
+        getServingLeader().endPeriodicEntry();
+    }
+
+    @Override
     public ByteReader readCommand(long index) {
         ByteReader reader = new ByteReader(new byte[0]);
         log.readEntry(index, reader);

@@ -63,6 +63,11 @@ public interface Replica {
      */
     long endEntry(boolean urgent);
 
+    /** Like {@link #endEntry}, for an entry that no request waits for. It leaves an idle shard idle, so transfers stay unpaced. */
+    default void endPeriodicEntry() {
+        endEntry(false);
+    }
+
     /** Returns the command at {@code index}, which must not be applied yet. It is valid until the log next changes. */
     ByteReader readCommand(long index);
 

@@ -23,6 +23,7 @@ public final class ClusterClock {
 
     private final Clock clock;
     private final AtomicLong offsetMillis;
+    private final TimestampClock timestampClock;
     private volatile boolean isSynchronized;
     private volatile boolean hasPeerTime;
 
@@ -32,6 +33,12 @@ public final class ClusterClock {
     public ClusterClock(Clock clock) {
         this.clock = clock;
         offsetMillis = new AtomicLong(-clock.getNanos() / 1_000_000);
+        timestampClock = new TimestampClock(clock.getNanos());
+    }
+
+    /** Returns the clock of commit timestamps, which travels with cluster time but skips nothing at a restart. */
+    public TimestampClock getTimestampClock() {
+        return timestampClock;
     }
 
     /** Returns the difference of two cluster times without the skips of restarts. */
@@ -88,6 +95,7 @@ public final class ClusterClock {
     public void writeTime(ByteWriter writer) {
         // The flag is read first, so that it never accompanies a time from before the synchronization.
         writer.writeBoolean(isSynchronized).writeVarint(getMillis());
+        writer.writeVarint(timestampClock.getTimestamp(clock.getNanos()));
     }
 
     /** Reads a peer's {@link #writeTime}, advances to it, and returns it. */
@@ -95,6 +103,7 @@ public final class ClusterClock {
         boolean isPeerSynchronized = reader.readBoolean();
         long peerMillis = reader.readVarlong();
         advanceTo(peerMillis, isPeerSynchronized);
+        timestampClock.advanceTo(reader.readVarlong(), clock.getNanos());
         hasPeerTime = true;
         return peerMillis;
     }

@@ -63,7 +63,7 @@ final class ShardClockWriter {
         if (clusterMillis - clockMillis > loggedOffsetMillis + MAX_OFFSET_ERROR_MILLIS) {
             loggedOffsetMillis = clusterMillis - clockMillis;
             leader.appendCommand(new Command.SetClockOffset(loggedOffsetMillis), false);
-        } else if (leader.isCommitted(leader.getTailPosition().index())
+        } else if (leader.isCommitted(clockEntryIndex)
                 && clockMillis - leader.ledger.getClockMillis() > getEntryIntervalMillis()) {
             leader.appendCommand(new Command.AdvanceClock(clockMillis), false);
             clockEntryIndex = leader.getTailPosition().index();

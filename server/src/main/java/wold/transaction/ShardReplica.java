@@ -11,11 +11,13 @@ import wold.raft.StateMachine;
 import wold.runtime.Generations;
 import wold.runtime.PeerStatus;
 import wold.runtime.ShardStore;
+import wold.time.TimestampClock;
 import wold.transaction.backup.SnapshotHost;
 import wold.transaction.loop.CommitWatches;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.replica.CommitListener;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
 
@@ -40,13 +42,21 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     private boolean holdCheckScheduled;
     private boolean closed;
 
-    ShardReplica(LoopServices services, LeaderRoles roles, Replica replica, ShardStore store, Runnable onClosed) {
+    ShardReplica(
+            LoopServices services,
+            LeaderRoles roles,
+            Replica replica,
+            ShardStore store,
+            @Nullable CommitListener listener,
+            Runnable onClosed) {
         this.services = services;
         this.roles = roles;
         this.replica = replica;
         this.onClosed = onClosed;
         state = new ShardState(
-                store, new TokenLedger(services.ledgerPages, store, services.settings.tokenRetentionMillis()));
+                store,
+                new TokenLedger(services.ledgerPages, store, services.settings.tokenRetentionMillis()),
+                listener);
     }
 
     @Override
@@ -67,6 +77,16 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     @Override
     public int getLeaderId() {
         return replica.getLeaderId();
+    }
+
+    /** Returns the age of the resolved timestamp; 0 for a replica that is obsolete or has applied no timestamp. */
+    long computeResolvedLagMillis(long nowNanos) {
+        long lastTimestamp = state.getTimestamps().getLastTimestamp();
+        if (isObsolete() || lastTimestamp == TimestampClock.NO_TIMESTAMP) {
+            return 0;
+        }
+        long nowTimestamp = services.clusterClock.getTimestampClock().getTimestamp(nowNanos);
+        return TimestampClock.getElapsedMillis(state.computeResolvedTimestamp(), Math.max(lastTimestamp, nowTimestamp));
     }
 
     void addWatch(int gatewayId, Message.Watch watch) {
@@ -148,6 +168,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     public void onServingStarted() {
         servingStartIndex = replica.getAppliedIndex();
         leader = roles.startServing(replica, state);
+        leader.timestamps.scheduleClockEntries();
         releaseHeldMessages();
     }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import wold.metadata.ClusterMap;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
+import wold.transaction.replica.ShardState;
 import wold.transaction.support.TransactionStatistics;
 
 /** Looks into the running nodes, without changing them: to check invariants, to aim faults and to detect the end. */
@@ -153,6 +154,20 @@ public final class ClusterInspector {
             }
         }
         return findUnsettledShard(true);
+    }
+
+    /** Returns the replicas whose resolved timestamp is at most {@code timestamp}. */
+    List<Replica> listUnresolvedReplicas(long timestamp) {
+        var replicas = new ArrayList<Replica>();
+        for (SimulatedLoop loop : cluster.listLoops()) {
+            for (ReplicaStatus status : loop.getNodeLoop().getRaft().listStatuses()) {
+                ShardState state = loop.getNodeLoop().getTransactions().findState(status.shard());
+                if (state == null || state.computeResolvedTimestamp() <= timestamp) {
+                    replicas.add(new Replica(loop, status));
+                }
+            }
+        }
+        return replicas;
     }
 
     public long sumStatistic(ToLongFunction<TransactionStatistics> statistic) {

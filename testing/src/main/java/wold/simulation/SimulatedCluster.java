@@ -55,6 +55,8 @@ public final class SimulatedCluster {
     /** The {@code cluster_id} of the configuration. */
     public String clusterId = "simulation";
 
+    public final TimestampChecker timestamps = new TimestampChecker();
+
     /** The latest time that a process has read from its wall clock. */
     public final long[] maxWallMillisBySite = new long[Topology.SITE_COUNT];
 

@@ -73,6 +73,7 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
 
     void startLoop() {
         getNodeLoop().setResourceMeter(this);
+        getNodeLoop().getTransactions().setCommitListeners(process.cluster.timestamps::createListener);
         getNodeLoop().start();
         scheduleTick(scheduler.random.nextLong(settings.tickNanos()));
     }

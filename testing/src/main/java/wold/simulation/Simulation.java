@@ -146,6 +146,7 @@ public final class Simulation {
 
     /** Waits for all work to end, compares the replicas, reads every key, and checks the whole history. */
     public void auditCluster() {
+        long highestTimestamp = cluster.timestamps.getHighestTimestamp();
         for (TableDefinition table : tables) {
             // While the previous table is read, a delayed append can briefly recreate a removed replica.
             waitUntilQuiescent();
@@ -155,6 +156,11 @@ public final class Simulation {
                 .flatMap(table -> client.model.getNames(ItemModel.createTableRange(table.id())).values().stream())
                 .toList();
         repeatUntil(Result.Items.class, ANY_MACHINE, (loop, answer) -> client.readItems(loop, keys, false, answer));
+        scheduler.runUntil(
+                LIVENESS_TIMEOUT_NANOS,
+                () -> inspector.listUnresolvedReplicas(highestTimestamp).isEmpty(),
+                () -> "the resolved timestamp does not advance on "
+                        + inspector.listUnresolvedReplicas(highestTimestamp));
         cluster.listLoops().forEach(loop -> loop.process.checkTransport());
         List<Violation> violations = HistoryChecker.findViolations(
                 client.events,

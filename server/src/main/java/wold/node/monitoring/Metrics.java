@@ -125,6 +125,10 @@ public final class Metrics {
                 snapshot.sumTransactions(TransactionStatistics::markCount));
         addGauge("oldest_mark_seconds", "Age of the oldest mark", (double) snapshot.getOldestMarkMillis() / 1000);
         addGauge(
+                "resolved_timestamp_lag_seconds",
+                "Age of the lowest resolved timestamp among this node's replicas",
+                (double) snapshot.findTransactionMaximum(TransactionStatistics::resolvedLagMillis) / 1000);
+        addGauge(
                 "pending_votes",
                 "Votes that replicas still hold",
                 snapshot.sumTransactions(TransactionStatistics::voteCount));

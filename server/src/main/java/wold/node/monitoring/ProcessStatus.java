@@ -106,8 +106,12 @@ public record ProcessStatus(
     }
 
     long getOldestMarkMillis() {
+        return findTransactionMaximum(TransactionStatistics::oldestMarkMillis);
+    }
+
+    long findTransactionMaximum(ToLongFunction<TransactionStatistics> statistic) {
         return status.loops().stream()
-                .mapToLong(loop -> loop.transactions().oldestMarkMillis())
+                .mapToLong(loop -> statistic.applyAsLong(loop.transactions()))
                 .max()
                 .orElseThrow();
     }

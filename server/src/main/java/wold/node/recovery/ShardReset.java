@@ -14,6 +14,7 @@ import wold.raft.RaftHost;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
 import wold.runtime.Generations;
+import wold.time.TimestampClock;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
@@ -71,7 +72,10 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         }
         byte[] changes = ItemChange.encodeAll(List.of(MetadataClient.createReplacement(newMap)), new ByteWriter(0));
         return raft.resetShard(
-                order, mapReset.findRemovedIds(map.topology()), List.of(encodeCommand(new Command.Write(changes))));
+                order,
+                mapReset.findRemovedIds(map.topology()),
+                List.of(encodeCommand(
+                        new Command.Write(TimestampClock.getFirstTimestamp(order.generation()), changes))));
     }
 
     private static boolean isMetadataOrder(ResetOrder order, ClusterMap map) {

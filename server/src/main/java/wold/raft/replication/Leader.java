@@ -170,7 +170,13 @@ public final class Leader {
                 && lacksCaughtUpQuorum();
     }
 
-    /** Returns whether nothing was appended recently, so that a transfer delays no request and moves little load. */
+    public void endPeriodicEntry() {
+        if (endEntry(RaftLog.COMMAND, false) == idleCheckIndex + 1) {
+            idleCheckIndex++;
+        }
+    }
+
+    /** Returns whether only periodic entries were appended recently, so that a transfer delays no request and moves little load. */
     public boolean isIdle() {
         return idleCheckIndex == log.getLastIndex() && loop.nowNanos >= idleFromNanos;
     }

@@ -12,6 +12,7 @@ import wold.item.Digest;
 import wold.ledger.RecordOrigin;
 import wold.runtime.Invariants;
 import wold.runtime.PeerStatus;
+import wold.time.TimestampClock;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
@@ -53,6 +54,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         long voteIndex;
         /** The snapshot epoch that was reported with the vote. */
         int epoch;
+        /** That of the vote, or the commit timestamp if an earlier leader appended the Decision. */
+        long timestamp;
         /** Empty for a yes vote. */
         List<Reason> reasons = List.of();
 
@@ -325,6 +328,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         part.reasons = report.reasons();
         part.writeUnits = report.writeUnits();
         part.epoch = report.epoch();
+        part.timestamp = report.timestamp();
         part.voteDurable = report.durable();
         part.awaitsEarlierVote = false;
         slotDelayMillis = Math.max(slotDelayMillis, report.slotDelayMillis());
@@ -336,6 +340,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         part.reasons = answer.reasons();
         part.writeUnits = answer.writeUnits();
         part.epoch = answer.epoch();
+        part.timestamp = answer.timestamp();
         part.voteDurable = true;
         released |= answer.released();
     }
@@ -448,6 +453,15 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return epoch;
     }
 
+    /** Returns the highest timestamp of the votes held now, which is the commit timestamp if they commit. */
+    long getTimestamp() {
+        long timestamp = TimestampClock.NO_TIMESTAMP;
+        for (Part part : parts) {
+            timestamp = Math.max(timestamp, part.timestamp);
+        }
+        return timestamp;
+    }
+
     boolean hasAllDurableVotes() {
         for (Part part : parts) {
             if (!part.voteDurable) {
@@ -530,6 +544,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
             parts[partIndex].voteTerm = reader.readVarlong();
             parts[partIndex].voteIndex = reader.readVarlong();
             parts[partIndex].epoch = decision.epoch();
+            parts[partIndex].timestamp = decision.timestamp();
         }
     }
 

@@ -146,7 +146,10 @@ final class AttemptDecider {
             services.sender.sendToShard(
                     part.shard,
                     new Message.ConditionalCommit(
-                            attempt.getId(), Objects.requireNonNull(part.getVoteId()), attempt.getEpoch()));
+                            attempt.getId(),
+                            Objects.requireNonNull(part.getVoteId()),
+                            attempt.getEpoch(),
+                            attempt.getTimestamp()));
             services.reachFaultPoint("coordinator.afterConditionalCommit");
         }
     }
@@ -198,7 +201,12 @@ final class AttemptDecider {
         boolean isAwaited = isRecovered || outcome instanceof Outcome.Abandoned;
         long decisionIndex = leader.appendCommand(
                 new Command.Decision(
-                        attempt.index, leader.getClockMillis(), outcome.encode(), voteIds, attempt.getEpoch()),
+                        attempt.index,
+                        leader.getClockMillis(),
+                        outcome.encode(),
+                        voteIds,
+                        attempt.getEpoch(),
+                        attempt.getTimestamp()),
                 isAwaited);
         attempt.recordDecision(outcome, decisionIndex);
         services.timers.cancelTask(attempt.timerId, attempt);
@@ -241,7 +249,8 @@ final class AttemptDecider {
     }
 
     private void sendResolve(Attempt attempt, Part part, @Nullable Position voteId) {
-        var resolve = new Message.Resolve(attempt.getId(), attempt.leader.term, voteId, false, attempt.getEpoch());
+        var resolve = new Message.Resolve(
+                attempt.getId(), attempt.leader.term, voteId, false, attempt.getEpoch(), attempt.getTimestamp());
         if (voteId == null) {
             // The part may still wait for the answer to its Prepare.
             services.sender.sendToShard(part.shard, resolve);

@@ -53,7 +53,8 @@ final class AttemptFinisher {
                             leader.term,
                             part.getVoteId(),
                             attempt.hasCommittedDecision(),
-                            attempt.getEpoch()));
+                            attempt.getEpoch(),
+                            attempt.getTimestamp()));
         }
     }
 
@@ -121,6 +122,7 @@ final class AttemptFinisher {
                         attempt.leader.term,
                         attempt.isCommitted() ? part.getVoteId() : null,
                         true,
-                        attempt.getEpoch()));
+                        attempt.getEpoch(),
+                        attempt.getTimestamp()));
     }
 }

@@ -172,7 +172,7 @@ final class PrepareSender {
                 || part.delegationDeclined
                 || (agent != null && isAgent && agent.finalPrepareCount == 0);
         Message.Delegation delegation = agent != null && isAgent && agent.finalPrepareCount > 0
-                ? new Message.Delegation(agent.requestPosition, attempt.getEpoch())
+                ? new Message.Delegation(agent.requestPosition, attempt.getEpoch(), attempt.getTimestamp())
                 : null;
         part.sendMessage(
                 services,

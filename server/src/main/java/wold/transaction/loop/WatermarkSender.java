@@ -34,6 +34,10 @@ public final class WatermarkSender {
         ledShards.set(shard, isLeading);
     }
 
+    public int getLedShardCount() {
+        return ledShards.cardinality();
+    }
+
     public void queueReport(int nodeId) {
         if (services.hasRelays && services.router.getRanges().getDataShardCount() <= MAX_EXCHANGE_SHARD_COUNT) {
             exchange.requestRounds();

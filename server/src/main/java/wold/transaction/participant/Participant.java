@@ -2,6 +2,7 @@ package wold.transaction.participant;
 
 import java.util.List;
 import wold.codec.ByteReader;
+import wold.time.TimestampClock;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
@@ -46,6 +47,7 @@ public final class Participant {
                     stored.vote().attempt(),
                     stored.term(),
                     stored.index(),
+                    stored.vote().timestamp(),
                     stored.vote().reasons(),
                     nowNanos);
             vote.resolution = stored.resolution();
@@ -125,7 +127,15 @@ public final class Participant {
         Vote vote = VoteTable.findVote(leader, attempt);
         var answer = vote == null
                 ? new Message.QueryAnswer(
-                        attempt, leader.shard, query.senderTerm(), null, List.of(), List.of(), false, 0)
+                        attempt,
+                        leader.shard,
+                        query.senderTerm(),
+                        null,
+                        List.of(),
+                        List.of(),
+                        false,
+                        0,
+                        TimestampClock.NO_TIMESTAMP)
                 : new Message.QueryAnswer(
                         attempt,
                         leader.shard,
@@ -134,7 +144,8 @@ public final class Participant {
                         vote.reasons,
                         vote.writeUnits,
                         vote.resolution == Resolution.RELEASED,
-                        leader.getEpoch(vote.index));
+                        leader.getEpoch(vote.index),
+                        vote.timestamp);
         leader.awaitCommit(() -> services.sender.sendMessage(senderId, attempt.shard(), answer));
     }
 }

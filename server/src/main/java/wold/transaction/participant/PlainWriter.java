@@ -285,7 +285,8 @@ public final class PlainWriter {
         byte[] changes =
                 change == null ? ItemChange.NO_CHANGES : ItemChange.encodeAll(List.of(change), services.scratch);
         long index = ledgerKey == null
-                ? leader.appendCommand(new Command.Write(changes), true)
+                ? leader.appendCommand(
+                        new Command.Write(leader.timestamps.assignWriteTimestamp(changes), changes), true)
                 : tokens.appendResult(
                         leader,
                         ledgerKey,

@@ -19,6 +19,8 @@ public final class Vote extends Mark {
     final long attemptTerm;
     final long attemptIndex;
     final long term;
+    /** A lower bound of the commit timestamp. */
+    final long timestamp;
 
     final List<Reason> reasons;
 
@@ -55,13 +57,20 @@ public final class Vote extends Mark {
     int queryTargetId = PeerStatus.NO_NODE;
     long queryMillis;
 
-    Vote(ShardLeader leader, Position attempt, long term, long index, List<Reason> reasons, long createdNanos) {
+    Vote(
+            ShardLeader leader,
+            Position attempt,
+            long term,
+            long index,
+            long timestamp,
+            List<Reason> reasons,
+            long createdNanos) {
         super(leader, index, createdNanos);
         attemptShard = attempt.shard();
         attemptTerm = attempt.term();
         attemptIndex = attempt.index();
         this.term = term;
-
+        this.timestamp = timestamp;
         this.reasons = reasons;
         reservedBytes = PayloadSizes.getReasonBytes(reasons);
         resolution = reasons.isEmpty() ? Resolution.PENDING : Resolution.RELEASED;

@@ -33,7 +33,8 @@ public final class VoteReporter {
                         vote.writeUnits,
                         vote.slotDelayMillis,
                         vote.hotItem != null,
-                        vote.leader.getEpoch(vote.index)));
+                        vote.leader.getEpoch(vote.index),
+                        vote.timestamp));
     }
 
     public void onProgress(ShardLeader leader) {

@@ -24,7 +24,7 @@ final class VoteResolver {
             vote.coordinatorId = senderId;
             // A vote under another id came from a duplicate Prepare after the committed vote was dropped.
             if (vote.getId().equals(resolve.voteId())) {
-                installVote(vote, resolve.epoch(), resolve.drop());
+                installVote(vote, resolve.epoch(), resolve.timestamp(), resolve.drop());
             } else {
                 resolveVote(vote, Resolution.RELEASED, resolve.drop());
             }
@@ -69,24 +69,30 @@ final class VoteResolver {
     }
 
     private void installConditionally(Vote vote, Message.ConditionalCommit commit) {
-        installVote(vote, commit.epoch(), false);
+        installVote(vote, commit.epoch(), commit.timestamp(), false);
         services.reachFaultPoint("participant.afterConditionalInstall");
     }
 
     /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
-    private void installVote(Vote vote, int epoch, boolean drop) {
+    private void installVote(Vote vote, int epoch, long commitTimestamp, boolean drop) {
         if (epoch != 0 && vote.isPending()) {
             vote.leader.snapshot.prepareInstall(vote.index, vote.getChanges(), epoch);
         }
-        resolveVote(vote, Resolution.INSTALLED, drop);
+        vote.leader.timestamps.advanceTo(commitTimestamp);
+        resolveVote(vote, Resolution.INSTALLED, drop, commitTimestamp - vote.timestamp);
     }
 
     private void resolveVote(Vote vote, Resolution resolution, boolean drop) {
+        resolveVote(vote, resolution, drop, 0);
+    }
+
+    private void resolveVote(Vote vote, Resolution resolution, boolean drop, long timestampDelta) {
         boolean wasPending = vote.isPending();
         if (!wasPending && !drop) {
             return;
         }
-        long index = vote.leader.appendCommand(new Command.Resolve(vote.index, resolution, drop), false);
+        long index =
+                vote.leader.appendCommand(new Command.Resolve(vote.index, resolution, drop, timestampDelta), false);
         if (drop) {
             VoteTable.dropVote(vote);
         }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.expression.WritePrograms;
 import wold.runtime.ShardStore;
+import wold.time.TimestampClock;
 import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
@@ -221,10 +222,13 @@ final class Voter {
                 ? List.of()
                 : Stream.of(effects).map(TailItems.Effect::reason).toList();
         List<Integer> writeUnits = yes && meter != null ? meter.addUnits(effects) : List.of();
+        long timestamp = yes ? assignTimestamp(leader, delegation) : TimestampClock.NO_TIMESTAMP;
         long index = yes
-                ? appendYesVote(leader, prepare.attempt(), effects)
-                : leader.appendCommand(new Command.Vote(prepare.attempt(), reasons, ItemChange.NO_CHANGES), true);
-        Vote vote = new Vote(leader, prepare.attempt(), leader.term, index, reasons, services.markClock.getNanos());
+                ? appendYesVote(leader, prepare.attempt(), timestamp, effects)
+                : leader.appendCommand(
+                        new Command.Vote(prepare.attempt(), reasons, timestamp, ItemChange.NO_CHANGES), true);
+        Vote vote = new Vote(
+                leader, prepare.attempt(), leader.term, index, timestamp, reasons, services.markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
         vote.writeUnits = writeUnits;
         vote.writerId = prepare.writerId();
@@ -277,11 +281,19 @@ final class Voter {
         }
     }
 
-    private long appendYesVote(ShardLeader leader, Position attempt, TailItems.Effect[] effects) {
+    /** A last agent's timestamp exceeds those of the other votes, so that it is the commit timestamp. */
+    private static long assignTimestamp(ShardLeader leader, Message.@Nullable Delegation delegation) {
+        if (delegation != null) {
+            leader.timestamps.advanceTo(delegation.timestamp());
+        }
+        return leader.timestamps.assignTimestamp();
+    }
+
+    private long appendYesVote(ShardLeader leader, Position attempt, long timestamp, TailItems.Effect[] effects) {
         for (TailItems.Effect effect : effects) {
             items.appendBeforeImage(leader, effect);
         }
-        ByteWriter writer = leader.beginYesVote(attempt);
+        ByteWriter writer = leader.beginYesVote(attempt, timestamp);
         for (TailItems.Effect effect : effects) {
             Objects.requireNonNull(effect.change()).writeTo(writer);
         }

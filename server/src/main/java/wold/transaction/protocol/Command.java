@@ -4,10 +4,12 @@ import java.util.List;
 import wold.item.Digest;
 import wold.item.HashRange;
 import wold.ledger.RecordOrigin;
+import wold.time.TimestampClock;
 
 /**
  * A log entry. The leader has evaluated it against its tail state, so replicas apply it without any check, and it
- * refers to an earlier entry of the same log by index alone.
+ * refers to an earlier entry of the same log by index alone. An entry that installs no item, or is of data formats 1 to 3, has {@link
+ * TimestampClock#NO_TIMESTAMP}.
  */
 public sealed interface Command {
     /** Starts an attempt whose operations, in request order, belong to {@code operationShards}. */
@@ -15,25 +17,37 @@ public sealed interface Command {
             implements Command {}
 
     /** {@code outcome} is an encoded {@link Outcome}; a commit has the term and index of each vote, in participant order. */
-    record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds, int epoch) implements Command {}
+    record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds, int epoch, long timestamp)
+            implements Command {}
 
     record End(long[] beginIndexes) implements Command {}
 
     /** A no vote has reasons; a yes vote has the encoded {@link ItemChange} of every item that it marks. */
-    record Vote(Position attempt, List<Reason> reasons, byte[] changes) implements Command {}
+    record Vote(Position attempt, List<Reason> reasons, long timestamp, byte[] changes) implements Command {}
 
-    /** Resolves a vote, unless it is resolved already, and with {@code drop} removes it. */
-    record Resolve(long voteIndex, Resolution resolution, boolean drop) implements Command {}
+    /** Resolves a vote, unless it is resolved already, and with {@code drop} removes it. The commit timestamp exceeds that of the vote by {@code timestampDelta}. */
+    record Resolve(long voteIndex, Resolution resolution, boolean drop, long timestampDelta) implements Command {}
 
     /** Removes resolved votes. */
     record DropVotes(long[] voteIndexes) implements Command {}
 
     /** A plain write's encoded {@link ItemChange}, if it has one. */
-    record Write(byte[] changes) implements Command {}
+    record Write(long timestamp, byte[] changes) implements Command {
+        /** Writes rows that are not items of a table. */
+        public Write(byte[] changes) {
+            this(TimestampClock.NO_TIMESTAMP, changes);
+        }
+    }
 
     /** A ledger entry without an attempt, for a plain write with a request id or a revoked token. */
     record RecordOutcome(
-            Digest token, Digest payload, long clockMillis, byte[] outcome, byte[] changes, RecordOrigin origin)
+            Digest token,
+            Digest payload,
+            long clockMillis,
+            byte[] outcome,
+            byte[] changes,
+            RecordOrigin origin,
+            long timestamp)
             implements Command {}
 
     record Fence(int coordinatorShard, long term) implements Command {}
@@ -45,6 +59,9 @@ public sealed interface Command {
 
     /** See {@link wold.ledger.DateFloor#getLimitSeconds}. */
     record SetDateLimit(long limitSeconds) implements Command {}
+
+    /** Every later vote and plain write exceeds {@code timestamp}, at which the leader's wall clock read {@code wallMillis}. */
+    record AdvanceTimestamp(long timestamp, long wallMillis) implements Command {}
 
     record DropTable(int tableId) implements Command {}
 

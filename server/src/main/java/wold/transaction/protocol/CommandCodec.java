@@ -1,5 +1,6 @@
 package wold.transaction.protocol;
 
+import static wold.time.TimestampClock.NO_TIMESTAMP;
 import static wold.transaction.protocol.FieldCodec.readDigest;
 import static wold.transaction.protocol.FieldCodec.writeDigest;
 
@@ -27,11 +28,15 @@ public final class CommandCodec {
         FENCE_MAP,
         SET_TABLE_HIDDEN,
         SET_DATE_LIMIT,
-        SET_RANGE
+        SET_RANGE,
+        ADVANCE_TIMESTAMP
     }
 
     private static final Type[] TYPES = Type.values();
     private static final Command.Resolution[] RESOLUTIONS = Command.Resolution.values();
+
+    /** Precedes a timestamp before a list of changes. No list starts with it, because no key is empty. */
+    private static final int TIMESTAMP_MARKER = 0;
 
     private CommandCodec() {}
 
@@ -53,29 +58,30 @@ public final class CommandCodec {
                         .writeVarint(decision.clockMillis())
                         .writeBytes(decision.outcome())
                         .writeBytes(decision.voteIds());
-                if (decision.epoch() != 0) {
-                    writer.writeVarint(decision.epoch());
-                }
+                writer.writeVarint(decision.epoch()).writeLong(decision.timestamp());
             }
             case Command.End end -> writeIndexes(writeType(writer, Type.END), end.beginIndexes());
             case Command.DropVotes drop -> writeIndexes(writeType(writer, Type.DROP_VOTES), drop.voteIndexes());
             case Command.Vote vote ->
-                writeVoteHeader(writer, vote.attempt(), vote.reasons())
+                writeVoteHeader(writer, vote.attempt(), vote.reasons(), vote.timestamp())
                         .writeRaw(vote.changes(), 0, vote.changes().length);
             case Command.Resolve resolve ->
                 writeType(writer, Type.RESOLVE)
                         .writeVarint(resolve.voteIndex())
                         .writeByte(resolve.resolution().ordinal())
-                        .writeBoolean(resolve.drop());
+                        .writeBoolean(resolve.drop())
+                        .writeVarint(resolve.timestampDelta());
             case Command.Write write ->
-                writeType(writer, Type.WRITE).writeRaw(write.changes(), 0, write.changes().length);
+                writeLeadingTimestamp(writeType(writer, Type.WRITE), write.timestamp())
+                        .writeRaw(write.changes(), 0, write.changes().length);
             case Command.RecordOutcome entry -> {
                 writeDigest(writeType(writer, Type.RECORD_OUTCOME), entry.token());
                 writeDigest(writer, entry.payload());
                 writer.writeVarint(entry.clockMillis())
                         .writeBytes(entry.outcome())
                         .writeBytes(entry.changes())
-                        .writeLong(entry.origin().word());
+                        .writeLong(entry.origin().word())
+                        .writeLong(entry.timestamp());
             }
             case Command.Fence fence ->
                 writeType(writer, Type.FENCE)
@@ -88,6 +94,10 @@ public final class CommandCodec {
             case Command.SetTableHidden change -> writeSetTableHidden(writeType(writer, Type.SET_TABLE_HIDDEN), change);
             case Command.SetDateLimit limit ->
                 writeType(writer, Type.SET_DATE_LIMIT).writeVarint(limit.limitSeconds());
+            case Command.AdvanceTimestamp advance ->
+                writeType(writer, Type.ADVANCE_TIMESTAMP)
+                        .writeLong(advance.timestamp())
+                        .writeLong(advance.wallMillis());
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Command.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Command.SetRange entry -> entry.range().writeTo(writeType(writer, Type.SET_RANGE));
@@ -96,10 +106,26 @@ public final class CommandCodec {
     }
 
     /** The changes fill the rest of the entry. */
-    public static ByteWriter writeVoteHeader(ByteWriter writer, Position attempt, List<Reason> reasons) {
+    public static ByteWriter writeVoteHeader(
+            ByteWriter writer, Position attempt, List<Reason> reasons, long timestamp) {
         FieldCodec.writeReasons(writeType(writer, Type.VOTE), reasons);
         FieldCodec.writePosition(writer, attempt);
-        return writer;
+        return writeLeadingTimestamp(writer, timestamp);
+    }
+
+    private static ByteWriter writeLeadingTimestamp(ByteWriter writer, long timestamp) {
+        return timestamp == NO_TIMESTAMP
+                ? writer
+                : writer.writeByte(TIMESTAMP_MARKER).writeLong(timestamp);
+    }
+
+    /** Reads the timestamp, if any, that precedes the changes of a vote or a plain write. */
+    public static long readLeadingTimestamp(ByteReader body) {
+        if (!body.hasRemaining() || body.getArray()[body.getPosition()] != TIMESTAMP_MARKER) {
+            return NO_TIMESTAMP;
+        }
+        body.skip(1);
+        return body.readLong();
     }
 
     public static Type readType(ByteReader reader) {
@@ -121,12 +147,14 @@ public final class CommandCodec {
                 body.readVarlong(),
                 body.readBytes(),
                 body.readBytes(),
-                body.hasRemaining() ? body.readVarint() : 0);
+                body.hasRemaining() ? body.readVarint() : 0,
+                readTrailingTimestamp(body));
     }
 
     public static Command.Vote readVote(ByteReader body) {
         List<Reason> reasons = FieldCodec.readReasons(body);
-        return new Command.Vote(FieldCodec.readPosition(body), reasons, body.readRaw(body.getRemaining()));
+        return new Command.Vote(
+                FieldCodec.readPosition(body), reasons, readLeadingTimestamp(body), body.readRaw(body.getRemaining()));
     }
 
     /** Returns whether the vote's reason count is 0, without advancing {@code body}. */
@@ -136,13 +164,23 @@ public final class CommandCodec {
 
     /** Advances the {@code body} of a vote to its changes, and returns it. */
     public static ByteReader skipToChanges(ByteReader body) {
-        FieldCodec.readReasons(body);
-        FieldCodec.readPosition(body);
+        readVoteAttempt(body);
+        readLeadingTimestamp(body);
         return body;
     }
 
+    /** Advances the {@code body} of a vote to its timestamp, and returns its attempt. */
+    public static Position readVoteAttempt(ByteReader body) {
+        FieldCodec.readReasons(body);
+        return FieldCodec.readPosition(body);
+    }
+
     public static Command.Resolve readResolve(ByteReader body) {
-        return new Command.Resolve(body.readVarlong(), body.readEnum(RESOLUTIONS), body.readBoolean());
+        return new Command.Resolve(
+                body.readVarlong(),
+                body.readEnum(RESOLUTIONS),
+                body.readBoolean(),
+                body.hasRemaining() ? body.readVarlong() : 0);
     }
 
     public static Command.RecordOutcome readRecordOutcome(ByteReader body) {
@@ -152,7 +190,16 @@ public final class CommandCodec {
                 body.readVarlong(),
                 body.readBytes(),
                 body.readBytes(),
-                readOrigin(body));
+                readOrigin(body),
+                readTrailingTimestamp(body));
+    }
+
+    public static Command.AdvanceTimestamp readAdvanceTimestamp(ByteReader body) {
+        return new Command.AdvanceTimestamp(body.readLong(), body.readLong());
+    }
+
+    private static long readTrailingTimestamp(ByteReader body) {
+        return body.hasRemaining() ? body.readLong() : NO_TIMESTAMP;
     }
 
     private static RecordOrigin readOrigin(ByteReader body) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The messages of the commit protocol. In votes, an empty list of reasons means yes. An {@code epoch} names the open
  * snapshot that excludes the vote or its attempt, and is 0 if there is none. {@code writeUnits} are as in {@link Result.Committed}.
+ * A participant's {@code timestamp} is that of its vote, and a coordinator's is the highest among the votes that it holds.
  */
 public sealed interface Message {
     /** Needs a serving leader; any other replica holds it during an election, or redirects the sender. */
@@ -118,15 +119,16 @@ public sealed interface Message {
      *
      * @param requestPosition the {@code tailPosition} of the receiver's DelegationRequest
      */
-    record Delegation(Position requestPosition, int epoch) {}
+    record Delegation(Position requestPosition, int epoch, long timestamp) {}
 
     /** Commit of exactly {@code voteId}, or Release if that is null; with {@code drop}, Finalize. */
     record Resolve(
-            Position attempt, long senderTerm, @Nullable Position voteId, boolean drop, int epoch)
+            Position attempt, long senderTerm, @Nullable Position voteId, boolean drop, int epoch, long timestamp)
             implements CoordinatorMessage {}
 
     /** Commit of exactly {@code voteId} once that is durable, as Begin and all other votes are. No other vote changes. */
-    record ConditionalCommit(Position attempt, Position voteId, int epoch) implements CoordinatorMessage {
+    record ConditionalCommit(Position attempt, Position voteId, int epoch, long timestamp)
+            implements CoordinatorMessage {
         @Override
         public long senderTerm() {
             return attempt.term();
@@ -144,7 +146,8 @@ public sealed interface Message {
             List<Integer> writeUnits,
             int slotDelayMillis,
             boolean hasHotItem,
-            int epoch)
+            int epoch,
+            long timestamp)
             implements ParticipantMessage {
         @Override
         public int participantShard() {
@@ -189,7 +192,8 @@ public sealed interface Message {
             List<Reason> reasons,
             List<Integer> writeUnits,
             boolean released,
-            int epoch)
+            int epoch,
+            long timestamp)
             implements ParticipantMessage {}
 
     record OrphanQuery(Position attempt, Position voteId) implements ParticipantMessage {

@@ -141,7 +141,7 @@ public final class MessageCodec {
             case Message.ConditionalCommit commit -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.CONDITIONAL_COMMIT, commit.attempt());
                 writePosition(writer, commit.voteId());
-                writer.writeVarint(commit.epoch());
+                writer.writeVarint(commit.epoch()).writeLong(commit.timestamp());
             }
             case Message.Query query ->
                 beginMessage(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
@@ -154,7 +154,9 @@ public final class MessageCodec {
                         writer.writeVarint(answer.participantShard()).writeVarint(answer.queryTerm()), answer.voteId());
                 writeReasons(writer, answer.reasons());
                 FieldCodec.writeIntegers(writer, answer.writeUnits());
-                writer.writeBoolean(answer.released()).writeVarint(answer.epoch());
+                writer.writeBoolean(answer.released())
+                        .writeVarint(answer.epoch())
+                        .writeLong(answer.timestamp());
             }
             case Message.OrphanQuery query ->
                 writePosition(beginMessage(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
@@ -198,7 +200,7 @@ public final class MessageCodec {
                 .writeVarint(prepare.allowedBytes());
         if (delegation != null) {
             writePosition(writer, delegation.requestPosition());
-            writer.writeVarint(delegation.epoch());
+            writer.writeVarint(delegation.epoch()).writeLong(delegation.timestamp());
         }
     }
 
@@ -207,12 +209,13 @@ public final class MessageCodec {
         writeReasons(writer.writeBoolean(report.durable()), report.reasons());
         FieldCodec.writeIntegers(writer, report.writeUnits());
         writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0))
-                .writeVarint(report.epoch());
+                .writeVarint(report.epoch())
+                .writeLong(report.timestamp());
     }
 
     private static void writeResolve(ByteWriter writer, Message.Resolve resolve) {
         writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
-        writer.writeBoolean(resolve.drop()).writeVarint(resolve.epoch());
+        writer.writeBoolean(resolve.drop()).writeVarint(resolve.epoch()).writeLong(resolve.timestamp());
     }
 
     private static void writeOutcomeQuery(ByteWriter writer, Message.OutcomeQuery query) {
@@ -264,14 +267,16 @@ public final class MessageCodec {
             case SIZE_REPORT -> new Message.SizeReport(readPosition(reader), reader.readVarint(), reader.readVarint());
             case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
             case CONDITIONAL_COMMIT ->
-                new Message.ConditionalCommit(readPosition(reader), readPosition(reader), reader.readVarint());
+                new Message.ConditionalCommit(
+                        readPosition(reader), readPosition(reader), reader.readVarint(), reader.readLong());
             case RESOLVE ->
                 new Message.Resolve(
                         readPosition(reader),
                         reader.readVarlong(),
                         readNullablePosition(reader),
                         reader.readBoolean(),
-                        reader.readVarint());
+                        reader.readVarint(),
+                        reader.readLong());
             case QUERY -> new Message.Query(readPosition(reader), reader.readVarlong());
             case VOTE_REPORT -> readVoteReport(reader);
             case FINALIZE_ACKNOWLEDGEMENT ->
@@ -285,7 +290,8 @@ public final class MessageCodec {
                         readReasons(reader),
                         FieldCodec.readIntegers(reader),
                         reader.readBoolean(),
-                        reader.readVarint());
+                        reader.readVarint(),
+                        reader.readLong());
             case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
             case ORPHAN_RELEASE -> new Message.OrphanRelease(readPosition(reader), readPosition(reader));
             case OUTCOME_QUERY -> readOutcomeQuery(reader);
@@ -319,7 +325,8 @@ public final class MessageCodec {
                 writeUnits,
                 delayAndFlag >>> 1,
                 (delayAndFlag & 1) != 0,
-                reader.readVarint());
+                reader.readVarint(),
+                reader.readLong());
     }
 
     private ByteWriter beginMessage(int nodeId, int address, Type type) {
@@ -352,6 +359,6 @@ public final class MessageCodec {
                 reader.readVarint(),
                 (flags & DELEGATION_FLAG) == 0
                         ? null
-                        : new Message.Delegation(readPosition(reader), reader.readVarint()));
+                        : new Message.Delegation(readPosition(reader), reader.readVarint(), reader.readLong()));
     }
 }

@@ -94,9 +94,14 @@ public abstract class LeaderLog {
         return replica.endEntry(urgent);
     }
 
+    void appendPeriodicCommand(Command command) {
+        CommandCodec.writeCommand(replica.beginEntry(), command);
+        replica.endPeriodicEntry();
+    }
+
     /** Starts a yes vote. The caller writes its changes, and then calls {@link #endVote}. */
-    public ByteWriter beginYesVote(Position attempt) {
-        return CommandCodec.writeVoteHeader(replica.beginEntry(), attempt, List.of());
+    public ByteWriter beginYesVote(Position attempt, long timestamp) {
+        return CommandCodec.writeVoteHeader(replica.beginEntry(), attempt, List.of(), timestamp);
     }
 
     public long endVote() {

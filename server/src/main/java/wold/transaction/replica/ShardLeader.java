@@ -36,6 +36,7 @@ public final class ShardLeader extends LeaderLog {
     public final ShardStore store;
     public final TokenLedger ledger;
     public final LeaderSnapshot snapshot;
+    public final LeaderTimestamps timestamps;
     public final DateLimitWriter dateLimit;
     public final HashRange range;
     /** The attempts whose End is not yet appended. */
@@ -87,6 +88,7 @@ public final class ShardLeader extends LeaderLog {
         ledger = state.getLedger();
         dateLimit = new DateLimitWriter(this, services, ledger.getDateFloor());
         snapshot = new LeaderSnapshot(this, services, state.getSnapshot());
+        timestamps = new LeaderTimestamps(this, services, state.getTimestamps().getLastTimestamp());
         state.getFenceTermsByShard()
                 .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
         minMapVersion = state.getMinMapVersion();

@@ -1,5 +1,7 @@
 package wold.transaction.replica;
 
+import static wold.time.TimestampClock.NO_TIMESTAMP;
+
 import java.util.List;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
@@ -18,11 +20,13 @@ import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.FieldCodec;
 import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Position;
 
 /** A shard's state after its committed commands, the same on every replica. */
 public final class ShardState {
     private static final int FORMAT_VERSION = 4;
     private static final int MIN_FORMAT_VERSION = 2;
+    private static final int FIRST_VERSION_WITH_TIMESTAMPS = 4;
     private static final int MIN_PREFETCHED_BATCH_ENTRIES = 64;
     private static final byte[] STATE_KEY = {0, 0, 0, 0, 1};
 
@@ -42,6 +46,8 @@ public final class ShardState {
     private final ShardStore store;
     private final TokenLedger ledger;
     private final AppliedSnapshot snapshot;
+    private final @Nullable CommitListener listener;
+    private final AppliedTimestamps timestamps = new AppliedTimestamps();
     private final AppliedRange range;
     private final RetainedEntries entries = new RetainedEntries();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
@@ -58,7 +64,8 @@ public final class ShardState {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    public ShardState(ShardStore store, TokenLedger ledger) {
+    public ShardState(ShardStore store, TokenLedger ledger, @Nullable CommitListener listener) {
+        this.listener = listener;
         this.store = store;
         this.ledger = ledger;
         snapshot = new AppliedSnapshot(store);
@@ -80,6 +87,22 @@ public final class ShardState {
     /** Returns null until the entry of the first leader with data format 4 is applied. */
     public @Nullable HashRange getRange() {
         return range.getRange();
+    }
+
+    public AppliedTimestamps getTimestamps() {
+        return timestamps;
+    }
+
+    /** Returns a timestamp at or below which this replica has applied every write that the shard will ever commit. */
+    public long computeResolvedTimestamp() {
+        long voteIndex = entries.findFirstIndex(resolvedIndex + 1, PENDING_VOTE, 0);
+        if (voteIndex == 0) {
+            return timestamps.getLastTimestamp();
+        }
+        // The timestamps of votes rise with their indexes.
+        ByteReader vote = openPendingVote(voteIndex);
+        CommandCodec.readVoteAttempt(vote);
+        return Math.max(NO_TIMESTAMP, CommandCodec.readLeadingTimestamp(vote) - 1);
     }
 
     public int getAttemptCount() {
@@ -171,25 +194,28 @@ public final class ShardState {
                     attemptCount--;
                 }
             }
-            case VOTE ->
+            case VOTE -> {
                 retainEntry(
                         term,
                         index,
                         CommandCodec.isYesVote(command) ? PENDING_VOTE : RELEASED_VOTE,
                         command,
                         batchEndIndex);
-            case RESOLVE -> applyResolve(CommandCodec.readResolve(command));
+                CommandCodec.readVoteAttempt(command);
+                timestamps.advanceTo(CommandCodec.readLeadingTimestamp(command));
+            }
+            case RESOLVE -> applyResolve(term, index, CommandCodec.readResolve(command));
             case DROP_VOTES -> {
                 for (long voteIndex : CommandCodec.readIndexes(command)) {
                     dropVote(voteIndex);
                 }
             }
-            case WRITE -> ItemChange.installAll(command, store, droppedTableIds);
+            case WRITE -> installChanges(term, index, null, CommandCodec.readLeadingTimestamp(command), command);
             case RECORD_OUTCOME -> {
                 Command.RecordOutcome entry = CommandCodec.readRecordOutcome(command);
                 ledger.advanceClock(entry.clockMillis());
                 ledger.addRecord(entry.token(), entry.payload(), entry.outcome(), entry.origin());
-                ItemChange.installAll(new ByteReader(entry.changes()), store, droppedTableIds);
+                installChanges(term, index, null, entry.timestamp(), new ByteReader(entry.changes()));
             }
             case FENCE -> {
                 Command.Fence fence = CommandCodec.readFence(command);
@@ -204,6 +230,7 @@ public final class ShardState {
                 }
             }
             case SET_DATE_LIMIT -> ledger.setDateLimitSeconds(command.readVarlong());
+            case ADVANCE_TIMESTAMP -> timestamps.applyClockEntry(CommandCodec.readAdvanceTimestamp(command));
             case DROP_TABLE -> dropTable(command.readVarint());
             case FENCE_MAP -> minMapVersion = Math.max(minMapVersion, command.readVarlong());
             case SET_RANGE -> range.applyRange(command);
@@ -214,6 +241,9 @@ public final class ShardState {
     public void endBatch() {
         entries.endBatch();
         ledger.indexNewRecords();
+        if (listener != null) {
+            listener.onResolved(computeResolvedTimestamp());
+        }
     }
 
     public void saveState(ByteWriter writer) {
@@ -228,6 +258,7 @@ public final class ShardState {
         writer.writeVarint(droppedTableIds.size());
         droppedTableIds.forEachInt(writer::writeVarint);
         writer.writeVarint(minMapVersion);
+        timestamps.writeState(writer);
         FieldCodec.writeList(writer, hiddenTables.listCommands(), CommandCodec::writeSetTableHidden);
         store.put(STATE_KEY, writer.toByteArray());
     }
@@ -279,7 +310,8 @@ public final class ShardState {
             dropTable(reader.readVarint());
         }
         minMapVersion = version == MIN_FORMAT_VERSION ? 0 : reader.readVarlong();
-        if (version >= 4) {
+        if (version >= FIRST_VERSION_WITH_TIMESTAMPS) {
+            timestamps.readState(reader);
             FieldCodec.readList(reader, CommandCodec::readSetTableHidden).forEach(hiddenTables::applyCommand);
         }
         ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
@@ -309,18 +341,31 @@ public final class ShardState {
                 begin.origin().withEpoch(epoch));
     }
 
-    private void applyResolve(Command.Resolve resolve) {
+    private void applyResolve(long term, long index, Command.Resolve resolve) {
         if (getResolution(entries.seekEntry(resolve.voteIndex())) == Resolution.PENDING) {
             boolean isInstalled = resolve.resolution() == Resolution.INSTALLED;
-            ByteReader changes = CommandCodec.skipToChanges(entries.openBody());
+            ByteReader changes = entries.openBody();
+            Position attempt = CommandCodec.readVoteAttempt(changes);
+            long timestamp = CommandCodec.readLeadingTimestamp(changes) + resolve.timestampDelta();
             entries.updateEntry(isInstalled ? INSTALLED_VOTE : RELEASED_VOTE, changes.getRemaining());
             if (isInstalled) {
-                ItemChange.installAll(changes, store, droppedTableIds);
+                installChanges(term, index, attempt, timestamp, changes);
             }
         }
         if (resolve.drop()) {
             dropVote(resolve.voteIndex());
         }
+    }
+
+    private void installChanges(long term, long index, @Nullable Position attempt, long timestamp, ByteReader changes) {
+        timestamps.advanceTo(timestamp);
+        if (listener != null && changes.hasRemaining()) {
+            ByteReader copy = new ByteReader(changes.getArray())
+                    .wrap(changes.getArray(), changes.getPosition(), changes.getRemaining());
+            listener.onCommit(new CommitListener.Commit(
+                    term, index, attempt, timestamp, timestamps.getWallMillis(timestamp), ItemChange.decodeAll(copy)));
+        }
+        ItemChange.installAll(changes, store, droppedTableIds);
     }
 
     private void dropVote(long voteIndex) {

@@ -70,7 +70,15 @@ public final class TailTokens {
             ShardLeader leader, Digest token, Digest payload, Result result, byte[] changes, RecordOrigin origin) {
         byte[] outcome = new Outcome.Final(result).encode();
         long index = leader.appendCommand(
-                new Command.RecordOutcome(token, payload, leader.getClockMillis(), outcome, changes, origin), true);
+                new Command.RecordOutcome(
+                        token,
+                        payload,
+                        leader.getClockMillis(),
+                        outcome,
+                        changes,
+                        origin,
+                        leader.timestamps.assignWriteTimestamp(changes)),
+                true);
         var key = new ShardToken(leader.shard, token);
         var unapplied = new UnappliedRecord(
                 leader, index, new LedgerEntry(payload, outcome, outcome.length, origin, Long.MAX_VALUE));

@@ -6,6 +6,7 @@ import java.util.List;
  * One loop's state and counters.
  *
  * @param markCount the items that are marked on the shards that this loop leads
+ * @param resolvedLagMillis the age of the lowest resolved timestamp among this loop's replicas
  * @param voteCount the votes that are not yet dropped, over all of this loop's replicas
  * @param attemptCount the attempts that have not ended, over all of this loop's replicas
  * @param committedCount transactions that this loop's coordinators have decided to commit; likewise the next three
@@ -17,6 +18,7 @@ import java.util.List;
 public record TransactionStatistics(
         long markCount,
         long oldestMarkMillis,
+        long resolvedLagMillis,
         long voteCount,
         long attemptCount,
         long ledgerEntryCount,

@@ -107,18 +107,18 @@ class CodecTest {
                     Message.Prepare.Kind.LATER,
                     0,
                     9_000,
-                    new Message.Delegation(VOTE, 3)),
+                    new Message.Delegation(VOTE, 3, 1L << 53)),
             new Message.DelegationRequest(ATTEMPT, VOTE, 17),
             new Message.SpaceRefusal(ATTEMPT, 3),
             new Message.RangeRefusal(ATTEMPT, 3),
             new Message.SizeReport(ATTEMPT, 3, 9_000),
             new Message.Deferral(ATTEMPT, 5, 1_001),
-            new Message.ConditionalCommit(ATTEMPT, VOTE, 3),
-            new Message.Resolve(ATTEMPT, 6, null, true, 4),
+            new Message.ConditionalCommit(ATTEMPT, VOTE, 3, 1L << 54),
+            new Message.Resolve(ATTEMPT, 6, null, true, 4, 1L << 55),
             new Message.Query(ATTEMPT, 6),
-            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, List.of(1, 400), 44, true, 5),
+            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, List.of(1, 400), 44, true, 5, 1L << 56),
             new Message.FinalizeAcknowledgement(ATTEMPT, 7),
-            new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, List.of(2), true, 300),
+            new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, List.of(2), true, 300, 1L << 57),
             new Message.OrphanQuery(ATTEMPT, VOTE),
             new Message.OrphanRelease(ATTEMPT, VOTE),
             new Message.OutcomeQuery(ATTEMPT, VOTE, 5, 1L << 33),
@@ -178,14 +178,16 @@ class CodecTest {
         List<Command> commands = List.of(
                 new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}, new long[0], RecordOrigin.UNKNOWN),
                 new Command.Begin(TOKEN, PAYLOAD, new int[] {1, 2}, new long[] {0, 1L << 35}, CONTEXT.createOrigin(4)),
-                new Command.Decision(4, 5, VALUE, KEY, 0),
-                new Command.Decision(4, 5, VALUE, KEY, 7),
+                new Command.Decision(4, 5, VALUE, KEY, 0, 0),
+                new Command.Decision(4, 5, VALUE, KEY, 7, 1L << 53),
                 new Command.End(new long[] {4, 300}),
                 new Command.DropVotes(new long[] {1L << 40}),
-                new Command.Vote(ATTEMPT, REASONS, VALUE),
-                new Command.Resolve(9, Command.Resolution.RELEASED, true),
-                new Command.Write(VALUE),
-                new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY, CONTEXT.createOrigin(4)),
+                new Command.Vote(ATTEMPT, REASONS, 0, new byte[0]),
+                new Command.Vote(ATTEMPT, List.of(), 1L << 53, VALUE),
+                new Command.Resolve(9, Command.Resolution.RELEASED, true, 300),
+                new Command.Write(1L << 53, VALUE),
+                new Command.AdvanceTimestamp(1L << 53, 1L << 41),
+                new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY, CONTEXT.createOrigin(4), 1L << 53),
                 new Command.Fence(3, 4),
                 new Command.AdvanceClock(5),
                 new Command.SetClockOffset(1L << 36),
@@ -213,7 +215,9 @@ class CodecTest {
             case DROP_VOTES -> new Command.DropVotes(CommandCodec.readIndexes(reader));
             case VOTE -> CommandCodec.readVote(reader);
             case RESOLVE -> CommandCodec.readResolve(reader);
-            case WRITE -> new Command.Write(reader.readRaw(reader.getRemaining()));
+            case ADVANCE_TIMESTAMP -> CommandCodec.readAdvanceTimestamp(reader);
+            case WRITE ->
+                new Command.Write(CommandCodec.readLeadingTimestamp(reader), reader.readRaw(reader.getRemaining()));
             case RECORD_OUTCOME -> CommandCodec.readRecordOutcome(reader);
             case FENCE -> CommandCodec.readFence(reader);
             case SET_CLOCK_OFFSET -> new Command.SetClockOffset(reader.readVarlong());

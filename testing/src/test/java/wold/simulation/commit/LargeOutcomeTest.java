@@ -87,10 +87,16 @@ class LargeOutcomeTest {
         assertThat(hasLaggingReplica()).isFalse();
     }
 
+    /** Every entry but those that only advance the timestamp has its own ledger clock. */
     private boolean hasLaggingReplica() {
         return IntStream.range(0, simulation.cluster.settings.shardCount())
                 .anyMatch(shard -> simulation.inspector.listReplicas(shard).stream()
-                                .map(replica -> replica.status().appliedIndex())
+                                .map(replica -> replica.loop()
+                                        .getNodeLoop()
+                                        .getTransactions()
+                                        .findState(shard)
+                                        .getLedger()
+                                        .getClockMillis())
                                 .distinct()
                                 .count()
                         > 1);

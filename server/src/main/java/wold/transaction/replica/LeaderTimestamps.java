@@ -1,0 +1,93 @@
+package wold.transaction.replica;
+
+import java.util.List;
+import wold.runtime.Generations;
+import wold.time.TimestampClock;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.protocol.Command;
+
+/** Assigns a leader's timestamps, and logs its clock so that the resolved timestamp of an idle shard advances. */
+public final class LeaderTimestamps {
+    /** All leaders log their clocks at the multiples of this, so those of one loop share a sync and a frame. */
+    private static final long ENTRY_INTERVAL_MICROS = 1_000_000;
+
+    /** The idle shards of a loop that leads more than this many skip intervals. */
+    private static final int MAX_IDLE_ENTRIES_PER_INTERVAL = 512;
+
+    /** A peer that advances the clock by more outdates the logged mapping to wall time. */
+    private static final long MAX_OFFSET_ERROR_MICROS = 2_000;
+
+    private final LeaderLog log;
+    private final LoopServices services;
+    private final TimestampClock clock;
+
+    /** The highest timestamp in the tail state. */
+    private long lastTimestamp;
+
+    private long nextEntryTimestamp;
+    private long loggedOffsetMicros;
+
+    LeaderTimestamps(LeaderLog log, LoopServices services, long loggedTimestamp) {
+        this.log = log;
+        this.services = services;
+        clock = services.clusterClock.getTimestampClock();
+        // A recovery can lose the shard's highest timestamps, but all of those belong to earlier generations.
+        lastTimestamp =
+                Math.max(loggedTimestamp, TimestampClock.getFirstTimestamp(Generations.getGeneration(log.term)));
+        clock.advanceTo(lastTimestamp, services.markClock.getNanos());
+    }
+
+    /** Returns the timestamp of the next yes vote or plain write, which exceeds every earlier one. May append an entry. */
+    public long assignTimestamp() {
+        advanceTo(readClock());
+        return ++lastTimestamp;
+    }
+
+    /** Like {@link #assignTimestamp}, for a plain write. A rejected one has no {@code changes}, and gets no timestamp. */
+    public long assignWriteTimestamp(byte[] changes) {
+        return changes.length == 0 ? TimestampClock.NO_TIMESTAMP : assignTimestamp();
+    }
+
+    /** Makes every later timestamp of this shard exceed {@code timestamp}. May append an entry. */
+    public void advanceTo(long timestamp) {
+        lastTimestamp = Math.max(lastTimestamp, timestamp);
+        if (lastTimestamp >= nextEntryTimestamp
+                || clock.getOffsetMicros() - loggedOffsetMicros > MAX_OFFSET_ERROR_MICROS) {
+            appendClockEntry();
+        }
+    }
+
+    /** Logs the clock once per interval until the term ends, unless the shard refuses writes for a lack of space. */
+    public void scheduleClockEntries() {
+        scheduleClockEntry(readClock() / ENTRY_INTERVAL_MICROS + 1);
+    }
+
+    private void scheduleClockEntry(long intervalIndex) {
+        long delayMicros = intervalIndex * ENTRY_INTERVAL_MICROS - readClock();
+        if (delayMicros > 0) {
+            services.timers.scheduleTask(delayMicros / 1_000, () -> scheduleClockEntry(intervalIndex));
+        } else if (log.isServing()) {
+            int intervalsPerEntry =
+                    Math.ceilDiv(services.watermarkSender.getLedShardCount(), MAX_IDLE_ENTRIES_PER_INTERVAL);
+            if (intervalIndex % intervalsPerEntry == 0
+                    && readClock() >= nextEntryTimestamp
+                    && log.isAcceptingWork()
+                    && !log.lacksSpace(List.of())) {
+                appendClockEntry();
+            }
+            scheduleClockEntries();
+        }
+    }
+
+    private void appendClockEntry() {
+        clock.advanceTo(lastTimestamp, services.markClock.getNanos());
+        loggedOffsetMicros = clock.getOffsetMicros();
+        lastTimestamp = Math.max(lastTimestamp, readClock());
+        nextEntryTimestamp = (lastTimestamp / ENTRY_INTERVAL_MICROS + 1) * ENTRY_INTERVAL_MICROS;
+        log.appendPeriodicCommand(new Command.AdvanceTimestamp(lastTimestamp, services.markClock.getWallMillis()));
+    }
+
+    private long readClock() {
+        return clock.getTimestamp(services.markClock.getNanos());
+    }
+}
