@@ -56,6 +56,23 @@ stayed at 100%, rose from 99.2 to 99.9% with slow in-site messages, and fell fro
 **No fix is possible** while the coordinator cannot answer. Take two executions in which a participant has sent its durable yes, and the coordinator then crashes. In one it
 has replied to the client, and its `Commit` is lost. In the other, another vote is missing. The participant has the same messages in both, and it does not know the other
 participants, which may be unreachable too. A conflict is false in the first, and a wait is forbidden in the second. The brief lets such marks block writers until the recovery, so they conflict.
-`FalseConflictTest.appliesWriteAfterTheCoordinatorFailedWithAnUndeliveredCommit` is expected to fail.
+`FalseConflictTest.rejectsWriterUntilTheRecoveryOfAnUndeliveredCommit` asserts that conflict, and that it applies nothing.
 
 A delayed copy of a finished attempt's `Prepare` marks its items again. The decided watermark shows that, so such a mark is queried too (`appliesWriteAfterADelayedCopyOfThePreviousPrepare`).
+
+## One query
+
+The brief rejects a loser immediately, but release 0.3.0 repeated the query every 50 ms for 700 ms. A writer now gets one round of queries, which time out after 100 ms plus the round trip
+to the coordinator. That covers a coordinator's round trip to a gateway in any site. After a timeout, the vote's later writers are rejected without a query.
+
+**Test.** In `FalseConflictTest.rejectsWriterAfterOneUnansweredQuery`, the cancellation took 820 ms for a transaction and 750 ms for a plain write. Both now take under 160 ms, including their replication.
+
+**Cost.** A new coordinator's recovery takes longer than the timeout. In `HandoverConflictTest`, with 300 writers and round trips of 116 to 156 ms, 24 writes conflicted while the leaders returned, against none.
+
+**Failed attempt.** A deposed leader that forwards `Resolve` to its successor left 21 of those 24. A trace showed that most queries had met an attempt in recovery, so the forwarding was not kept.
+A transfer that first waits for its attempts would avoid them, but would delay every request of the shard by another round trip.
+
+**Replaced tests.** These asserted the wait:
+
+- `HandoverConflictTest` allowed no conflict. It now allows one only across a leader change, for a write sent within 600 ms of its key's last commit. Stable leaders still allow none.
+- In `FalseConflictTest`, two tests delay `Resolve` by 90 ms instead of 150, and two lose only the first `Resolve` instead of all for 250 or 300 ms.

@@ -50,6 +50,7 @@ the audit. The leaders were back after 9.3 and 7.3 s, without errors at the retu
 cancelled while the leaders returned, in each of 12 schedules. With stable leaders none was, in six schedules.
 Without reordering, one of 12 schedules had one conflict at twice the standard round trips, and none of six had any at the standard ones.
 Since participants [ask the coordinator](l25-false-conflicts.md#asking-the-coordinator), none of 40 schedules has a conflict, and the random seeds again allow 200 ms.
+Release 0.4.0 [shortened that wait](l25-false-conflicts.md#one-query), so these conflicts occur again.
 
 A first version reordered messages before the return too. The leaders then often stayed in the second site for over 80 s, against 3 to 6 s without
 reordering, and the test failed for that reason instead. That was not traced.
