@@ -1,7 +1,5 @@
 package wold.catalog;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -11,16 +9,14 @@ import wold.item.TableDefinition;
 import wold.item.Value;
 import wold.item.ValueType;
 import wold.time.ClusterClock;
+import wold.time.RetentionPolicy;
 
 /**
  * The minimum retention of the Java client's idempotency items, whose expiry time can come from a wrong wall clock. Item
- * expiry stamps such an item with the cluster time, and deletes it once the stamp is {@link #MIN_STAMP_AGE_MILLIS} old.
+ * expiry stamps such an item with the cluster time, and deletes it once the stamp is {@link RetentionPolicy#IDEMPOTENCY_ITEM_RETENTION} old.
  */
 final class IdempotencyRetention {
     static final String STAMP_ATTRIBUTE = "wold_expiry_stamp";
-
-    /** The documented 20 minutes, and one for the drift of monotonic clocks. */
-    static final long MIN_STAMP_AGE_MILLIS = MINUTES.toMillis(21);
 
     private static final String TABLE_ID_MEMBER = "table_id";
     private static final String TIME_MEMBER = "cluster_millis";

@@ -28,6 +28,7 @@ import wold.item.ValueType;
 import wold.metadata.ControlContext;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
+import wold.time.RetentionPolicy;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
@@ -236,7 +237,7 @@ public final class ItemExpiry {
                             ":stamp",
                             IdempotencyRetention.createStamp(scan.table(), clusterMillis))));
         }
-        if (ageMillis.getAsLong() < IdempotencyRetention.MIN_STAMP_AGE_MILLIS) {
+        if (ageMillis.getAsLong() < RetentionPolicy.IDEMPOTENCY_ITEM_RETENTION.toMillis()) {
             return null;
         }
         return WriteAction.createDelete(keyAttributes)

@@ -1,6 +1,7 @@
 package wold.ledger;
 
 import java.nio.ByteBuffer;
+import wold.time.RetentionPolicy;
 
 /**
  * Fences the resends of a shard's discarded records by their signature dates. Such a resend is dated below the floor, whatever
@@ -8,7 +9,7 @@ import java.nio.ByteBuffer;
  */
 public final class DateFloor {
     /** The limit trails the sites' median clock by the skew that a signature may have, so the floor refuses no valid one. */
-    public static final long LIMIT_LAG_SECONDS = 300;
+    public static final long LIMIT_LAG_SECONDS = RetentionPolicy.MAX_SIGNATURE_SKEW.toSeconds();
 
     /** Records are discarded in order, so one with a later date would retain all its successors. */
     public static final long MAX_DATE_LEAD_SECONDS = 3 * LIMIT_LAG_SECONDS;

@@ -1,7 +1,6 @@
 package wold.metadata;
 
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -20,11 +19,6 @@ import wold.item.TableDefinition;
  * @param tombstones oldest first
  */
 public record TableDeletions(int count, int evictedNumber, List<Tombstone> tombstones) {
-    /**
-     * The ten minutes in which a client may resend a write, ten for which that request's signature can be valid, and two
-     * that cover the drift of monotonic clocks and the rest of a ledger record's lifetime.
-     */
-    public static final Duration RESEND_WINDOW = Duration.ofMinutes(22);
 
     static final TableDeletions NONE = new TableDeletions(0, 0, List.of());
 

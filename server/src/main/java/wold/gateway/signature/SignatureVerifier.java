@@ -15,11 +15,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.header.HeaderName;
 import wold.metadata.AccessKey;
+import wold.time.RetentionPolicy;
 
 /** Checks the SigV4 signature of {@code POST /} requests. One thread may use an instance. */
 public final class SignatureVerifier {
     /** A signature is valid for up to twice this time, for which the ledger must keep an expired record. */
-    private static final long MAX_SKEW_SECONDS = 300;
+    private static final long MAX_SKEW_SECONDS = RetentionPolicy.MAX_SIGNATURE_SKEW.toSeconds();
 
     private static final int MAX_CACHE_ENTRIES = 1024;
     private static final List<AsciiString> REQUIRED_HEADERS = List.of(SignatureHeaders.DATE, SignatureHeaders.TARGET);

@@ -11,13 +11,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import wold.metadata.TableDeletions;
 import wold.node.recovery.ReplicaInventory.Replica;
 import wold.placement.MapReset;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.recovery.ResetOrder;
 import wold.routing.Member;
 import wold.runtime.Generations;
+import wold.time.RetentionPolicy;
 
 /**
  * The shards that cannot serve without a possible loss of commits, and how to restart each from its longest log.
@@ -118,7 +118,7 @@ public record ResetPlan(
                 .mapToLong(ReplicaInventory::uptimeMillis)
                 .min()
                 .orElseThrow();
-        return Math.max(0, TableDeletions.RESEND_WINDOW.toMillis() - minUptimeMillis);
+        return Math.max(0, RetentionPolicy.RESEND_WINDOW.toMillis() - minUptimeMillis);
     }
 
     private static MapReset createMapReset(ReplicaInventory newest, List<Member> deployed, List<String> removedNames) {

@@ -1,6 +1,7 @@
 package wold.transaction.support;
 
 import java.util.concurrent.TimeUnit;
+import wold.time.RetentionPolicy;
 
 /**
  * Timeouts and limits of one loop. No safety rule depends on them, except that a token is forgotten after
@@ -26,8 +27,8 @@ public record TransactionSettings(
         long maxLedgerBytes,
         long maxRequestBytes) {
 
-    public static final TransactionSettings DEFAULT =
-            new TransactionSettings(635_000, 1_000, 2_000, 400, 700, 200, 1L << 30, 48L << 20);
+    public static final TransactionSettings DEFAULT = new TransactionSettings(
+            RetentionPolicy.REPLAY_PERIOD.toMillis(), 1_000, 2_000, 400, 700, 200, 1L << 30, 48L << 20);
 
     /** Returns the longest wait for admission. It ends before the gateway sends the request again. */
     public long getMaxQueueNanos() {

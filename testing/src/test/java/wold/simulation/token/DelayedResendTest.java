@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.gateway.http.HttpSettings;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.Scenario;
@@ -95,6 +96,19 @@ class DelayedResendTest {
     void appliesOnceIfANodeAndAnotherSiteLag() {
         scenario.cluster.listSite(Scenario.SITE_B).forEach(machine -> machine.wallOffsetMillis -= 702_000);
         assertAppliedOnceAtLaggingNode(SITE_A, false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "L34: at a lagging node, a late resend from a clock that is ahead is identical to a new token",
+            withExceptions = AssertionError.class)
+    void appliesOnceIfALaggingNodeAcceptsALateResendFromAClockThatIsAhead() {
+        sendFirstWrites(-100);
+        // The signature is valid only at a node that lags by over seven minutes.
+        prepareWrites(1_320, 599);
+        api.sendRequest("UpdateItem", UPDATE.formatted("plain"));
+        api.sendRequest("TransactWriteItems", TRANSACTION);
+        assertWriteCounts(1);
     }
 
     @Test

@@ -137,6 +137,21 @@ class ReplayClusterTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "L42: the retry of an equal call whose first attempt was lost is identical to a retry of the first call",
+            withExceptions = AssertionError.class)
+    void appliesAnEqualCallOfWhichOnlyARetryArrives() {
+        String update = ADD.formatted("forked_retry", 1);
+        sendRequest("UpdateItem", update, "amz-sdk-invocation-id", "forked", "amz-sdk-request", "attempt=1")
+                .required("Attributes");
+        assertThat(sendRequest("UpdateItem", update, "amz-sdk-invocation-id", "forked", "amz-sdk-request", "attempt=2")
+                        .requiredAt("/Attributes/n/N")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
     void doesNotReplayAFailedConditionToAnotherFirstAttempt() {
         String delete =
                 "{'TableName':'counters','Key':{'id':{'S':'late_item'}},'ConditionExpression':'attribute_exists(n)'}";

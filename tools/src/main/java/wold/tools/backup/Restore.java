@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import wold.item.TableDefinition;
-import wold.metadata.TableDeletions;
+import wold.time.RetentionPolicy;
 import wold.tools.bench.Parallel;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
@@ -207,7 +207,7 @@ final class Restore {
      * come from a wall clock, so all that is known of its age is that it existed at {@code startNanos}.
      */
     private void waitForTokenExpiry(long startNanos) {
-        Duration remaining = TableDeletions.RESEND_WINDOW.minusNanos(System.nanoTime() - startNanos);
+        Duration remaining = RetentionPolicy.RESEND_WINDOW.minusNanos(System.nanoTime() - startNanos);
         if (remaining.isPositive()) {
             log.printf(
                             "Waiting %d s, because clients may still resend transactions that the backup contains. See --skip-token-wait.%n",
