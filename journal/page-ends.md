@@ -28,6 +28,15 @@ Reading the code gave six ways for a page to end early although no client had a 
 | 2,000 items of 200 bytes | 1 | 0.10 to 0.14 |
 | 1,500 items of 8,000 bytes | 12 | 1.08 to 1.14 |
 
-**Cost.** Under writes to many shards, a page that crosses a shard's end can take up to three rounds where it took one, and each first pass can wait for marks. That was not measured.
+**Cost.** Under writes to many shards, a page that crosses a shard's end can take up to three rounds where it took one, and each first pass can wait for marks. Scans of busy tables are therefore slower.
+These are single runs on a busy machine, during 1,000 purchases/s, of two tables with 30,000 items each. No page failed.
+
+| reader | items/s: counters, accounts | slowest page |
+| --- | --- | --- |
+| 0.3.0 | 2,750, 2,610 | 0.23 s |
+| a second round after any failure | 1,260, 1,180 | 0.65 s |
+| kept: a second round only if one shard failed | 1,430, 1,650 | 0.56 s |
+
+Not tried: a first pass could skip its wait once it sees a mark that is newer than the read.
 
 **Left as it was.** The limit on expression work and that of 4,096 shards ([H53](bugs/h53-scan-with-many-shards.md)) still end a page, since each bounds the time of one request.

@@ -222,7 +222,9 @@ final class MultiShardScan {
             // The cause is a new leader or an eviction, and not a write.
             return true;
         }
-        if (rows.isEmpty() || busyShard == NO_SHARD) {
+        // With writes in a second shard, another round would end early too.
+        boolean isOnlyWrittenPart = parts.stream().allMatch(part -> part.shard == failedPart.shard || part.valid);
+        if (rows.isEmpty() || (busyShard == NO_SHARD && isOnlyWrittenPart)) {
             busyShard = failedPart.shard;
             isLeavingPartition = false;
             return true;
