@@ -180,8 +180,8 @@ public final class Applier {
     }
 
     /** Applies the committed entries in a later task, within the loop's budget. */
-    void queueCommittedEntries() {
-        if (appliedIndex < group.getCommitIndex() && !isQueued) {
+    public void queueCommittedEntries() {
+        if (appliedIndex < getApplicableIndex() && !isQueued) {
             isQueued = true;
             loop.applyingGroups.add(group);
         }
@@ -207,6 +207,13 @@ public final class Applier {
         }
     }
 
+    /** A leader serves once it has applied its first entry, so by then the end of its own recovery is durable too. */
+    private long getApplicableIndex() {
+        return group.getLeader() == null
+                ? group.getCommitIndex()
+                : group.getLeader().getSyncedCommitIndex();
+    }
+
     private long getBudgetEntryCount() {
         return Math.max(MIN_BATCH_ENTRIES, loop.remainingApplyCount);
     }
@@ -216,7 +223,7 @@ public final class Applier {
         if (target == null) {
             return;
         }
-        long entryCount = Math.min(group.getCommitIndex() - appliedIndex, maxEntryCount);
+        long entryCount = Math.min(getApplicableIndex() - appliedIndex, maxEntryCount);
         loop.remainingApplyCount -= entryCount;
         if (entryCount == 0) {
             return;
@@ -240,7 +247,7 @@ public final class Applier {
             }
         }
 
-        hasBacklog = group.getCommitIndex() - appliedIndex > MAX_DEFERRED_ENTRIES;
+        hasBacklog = getApplicableIndex() - appliedIndex > MAX_DEFERRED_ENTRIES;
         if (hasBacklog) {
             loop.recordLag();
         }

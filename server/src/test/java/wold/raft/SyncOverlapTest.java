@@ -26,7 +26,80 @@ class SyncOverlapTest {
     }
 
     @Test
-    void commitsNowhereUntilTheLeaderHasSynced() {
+    void commitsWithBothFollowersAndAppliesAfterTheLeadersSync() {
+        leader.isDiskStalled = true;
+        cluster.appendCommands(1);
+
+        cluster.runFor(85);
+        assertThat(countUncommittedEntries(leader)).isZero();
+        cluster.runFor(500);
+        assertThat(leader.stateMachines.get(0).commandCount).isZero();
+        leader.isDiskStalled = false;
+        cluster.runFor(10);
+        assertThat(leader.stateMachines.get(0).commandCount).isOne();
+    }
+
+    @Test
+    void keepsCommitsThatTheLeaderLosesInAPowerLoss() {
+        leader.isDiskStalled = true;
+        FakeStorage.Disk syncedDisk = leader.disk.copy();
+        for (int step = 0; step < 8; step++) {
+            cluster.appendCommands(1);
+            cluster.runFor(100);
+        }
+        assertThat(countUncommittedEntries(leader)).isZero();
+
+        leader.replaceDisk(syncedDisk);
+        leader.isDiskStalled = false;
+        leader.start();
+        cluster.runUntil(10_000, cluster::hasConverged);
+
+        assertThat(cluster.nodes).allMatch(node -> node.stateMachines.get(0).commandCount == 8);
+        assertThat(leader.host.getStatistics().installedSnapshotCount()).isZero();
+    }
+
+    @Test
+    void leaderThatCrashesBeforeItsSyncStillVotes() {
+        leader.isDiskStalled = true;
+        FakeStorage.Disk syncedDisk = leader.disk.copy();
+        syncedDisk.identity = leader.disk.identity;
+        cluster.appendCommands(1);
+        cluster.runFor(800);
+        assertThat(countUncommittedEntries(leader)).isZero();
+
+        // The witness must not hold the unsynced position, which would make the replica incomplete.
+        leader.crash();
+        follower.crash();
+        leader.disk = syncedDisk;
+        leader.isDiskStalled = false;
+        leader.start();
+        cluster.runFor(5_000);
+
+        assertThat(cluster.isEveryShardServedBy(1, 3)).isTrue();
+        assertThat(leader.stateMachines.get(0).commandCount).isOne();
+    }
+
+    @Test
+    void recoveringWinnerServesOnlyAfterItsOwnSync() {
+        leader.replaceDisk(leader.disk);
+        leader.start();
+        cluster.isLost = envelope -> {
+            leader.isDiskStalled |= envelope.senderId() == 1 && envelope.type() == RaftMessage.APPEND;
+            return envelope.senderId() != 1 && envelope.type() == RaftMessage.VOTE_REQUEST;
+        };
+        cluster.runUntil(10_000, () -> leader.isDiskStalled);
+        cluster.isLost = _ -> false;
+
+        cluster.runFor(800);
+        assertThat(countUncommittedEntries(leader)).isZero();
+        assertThat(leader.getStatus(0).isServing()).isFalse();
+        leader.isDiskStalled = false;
+        cluster.runUntil(20, () -> leader.getStatus(0).isServing());
+    }
+
+    @Test
+    void commitsNowhereWithOneFollowerUntilTheLeaderHasSynced() {
+        cluster.getNode(3).isDiskStalled = true;
         leader.isDiskStalled = true;
         cluster.appendCommands(1);
 
@@ -57,6 +130,7 @@ class SyncOverlapTest {
         cluster.appendCommands(1);
         cluster.runFor(2);
         leader.isDiskStalled = true;
+        cluster.isLost = envelope -> envelope.senderId() == 3 && envelope.type() == RaftMessage.ACKNOWLEDGEMENT;
         cluster.appendCommands(2);
 
         cluster.runFor(100);

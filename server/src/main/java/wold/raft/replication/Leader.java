@@ -17,8 +17,9 @@ import wold.runtime.Invariants;
 
 /**
  * A group's leadership in one term. An entry is sent when it is written to the WAL, so the leader's sync overlaps with
- * the followers'. It is committed only once the leader has synced it too. An append names the WAL batch that it depends
- * on and the acknowledgement returns that number, so a sync does not visit the leaders whose entries it contains.
+ * the followers'. Any quorum commits it, with or without the leader, but the leader applies only what it has synced. An
+ * append names the WAL batch that it depends on and the acknowledgement returns that number, so a sync does not visit the
+ * leaders whose entries it contains.
  */
 public final class Leader {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -61,6 +62,8 @@ public final class Leader {
     private long settledPlacementVersion = -1;
     /** The weight that the other members must add to the leader's for a quorum. */
     private int requiredWeight;
+
+    private int quorumWeight;
 
     private boolean isServing;
     /** False while the reachable voters are a majority only with some that are recovering. */
@@ -112,7 +115,7 @@ public final class Leader {
                 && canCommit
                 && !isTransferring
                 && !log.exceedsByteCount(
-                        group.getCommitIndex(), log.getLastIndex(), loop.settings.maxUncommittedBytes());
+                        getSyncedCommitIndex(), log.getLastIndex(), loop.settings.maxUncommittedBytes());
     }
 
     public boolean lacksQuorumSpace() {
@@ -188,6 +191,11 @@ public final class Leader {
     /** Returns the WAL batch whose sync makes every written entry durable, or 0 if they are durable. */
     public long getUnsyncedBatch() {
         return loop.syncQueue.isSynced(writtenBatch) ? 0 : writtenBatch;
+    }
+
+    /** Returns the index through which the entries are committed, and survive a crash of this node. */
+    public long getSyncedCommitIndex() {
+        return Math.min(group.getCommitIndex(), syncedIndex);
     }
 
     /** Returns the index through which no member needs entries. */
@@ -339,8 +347,12 @@ public final class Leader {
 
     /** Called only for an {@code index} that a member acknowledged before the leader had synced it. */
     public void onEntriesSynced(long index) {
+        boolean hasCommittedEarlier = group.getCommitIndex() > syncedIndex;
         syncedIndex = Math.max(syncedIndex, index);
         advanceCommitIndex();
+        if (hasCommittedEarlier) {
+            group.applier.queueCommittedEntries();
+        }
     }
 
     /** Decodes what {@link Follower#onEntriesSynced} encodes after the term. */
@@ -407,7 +419,7 @@ public final class Leader {
         int reachableWeight = 0;
         int countedWeight = 0;
         // A heartbeat carries retainedIndex, so that field must never hold a partial minimum.
-        long newRetainedIndex = group.getCommitIndex();
+        long newRetainedIndex = getSyncedCommitIndex();
         for (Progress member : members) {
             member.checkTimeouts();
             if (member.isReachable()) {
@@ -490,11 +502,15 @@ public final class Leader {
                     return member;
                 })
                 .toArray(Progress[]::new);
-        requiredWeight = configuration.getQuorumWeight() - configuration.getWeight(loop.nodeId);
+        quorumWeight = configuration.getQuorumWeight();
+        requiredWeight = quorumWeight - configuration.getWeight(loop.nodeId);
     }
 
     private void advanceCommitIndex() {
-        long index = Math.min(findQuorumValue(false), syncedIndex);
+        long index = findQuorumValue(false, requiredWeight);
+        if (index > syncedIndex) {
+            index = Math.max(syncedIndex, findQuorumValue(false, quorumWeight));
+        }
         if (index < firstIndex || index <= group.getCommitIndex()) {
             return;
         }
@@ -510,12 +526,12 @@ public final class Leader {
 
     private boolean advanceConfirmedRound() {
         long previousRound = confirmedRound;
-        confirmedRound = Math.max(previousRound, findQuorumValue(true));
+        confirmedRound = Math.max(previousRound, findQuorumValue(true, requiredWeight));
         return confirmedRound > previousRound;
     }
 
-    /** Returns the highest round or index that enough voters have acknowledged. */
-    private long findQuorumValue(boolean isRound) {
+    /** Returns the highest round or index that other members of {@code minWeight} have acknowledged. */
+    private long findQuorumValue(boolean isRound, int minWeight) {
         long result = 0;
         for (Progress candidate : members) {
             long value = isRound ? candidate.quorumRound : candidate.quorumIndex;
@@ -523,7 +539,7 @@ public final class Leader {
             for (Progress member : members) {
                 weight += (isRound ? member.quorumRound : member.quorumIndex) >= value ? member.weight : 0;
             }
-            if (weight >= requiredWeight) {
+            if (weight >= minWeight) {
                 result = Math.max(result, value);
             }
         }

@@ -59,7 +59,9 @@ public final class LeaderTransfer {
             // The campaign waits for the syncs of the last entries.
             phaseDeadlineNanos = loop.nowNanos + loop.settings.electionTimeoutNanos();
         }
-        if (leader.getUnsyncedBatch() == 0 && loop.nowNanos >= timeoutNowNanos) {
+        // The leader must be able to commit its last entries before the target's term arrives.
+        boolean awaitsOwnSync = leader.getUnsyncedBatch() != 0 && group.getCommitIndex() < leader.getWrittenIndex();
+        if (!awaitsOwnSync && loop.nowNanos >= timeoutNowNanos) {
             if (!isTargetReady && member.getMatchIndex() >= leader.getWrittenIndex()) {
                 // An abort while the target campaigns leaves the shard without a leader. The deadline allows for
                 // the sync of its vote, and for another that is running.
