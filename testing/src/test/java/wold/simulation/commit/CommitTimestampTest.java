@@ -1,5 +1,6 @@
 package wold.simulation.commit;
 
+import wold.time.TimestampClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.NEIGHBOR_SHARD;
@@ -81,12 +82,7 @@ class CommitTimestampTest {
                 (_, receiver, type, _) -> receiver.equals(lastAgent) && type < RaftHost.FIRST_MESSAGE_TYPE
                         ? MessageFilter.DROP
                         : MessageFilter.PASS);
-        NodeLoop loop = getLeaderLoop(NEIGHBOR_SHARD);
-        long aheadTimestamp = 1_000 * DAY_MILLIS;
-        loop.getTransactions()
-                .getClusterClock()
-                .getTimestampClock()
-                .advanceTo(aheadTimestamp, loop.getContext().clock().getNanos());
+        long aheadTimestamp = advanceLeaderClock(NEIGHBOR_SHARD, 100_000);
         scenario.sendUntilFault(
                 SITE_A,
                 scenario.createTransaction(neighborKey, hotKey),
@@ -109,6 +105,16 @@ class CommitTimestampTest {
         assertWriteHasWallTime(0);
     }
 
+    /** At most one of the two steps crosses a whole second, at which the leader logs its clock anyway. */
+    @Test
+    void mapsToWallTimeAfterTheClockHasAdvanced() {
+        assertWriteHasWallTime();
+        for (int count = 0; count < 2; count++) {
+            advanceLeaderClock(REMOTE_SHARD, 200_000);
+            assertWriteHasWallTime();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
     void keepsNoErrorOfACorrectedWallClock(long offsetMillis) {
@@ -124,6 +130,10 @@ class CommitTimestampTest {
         scenario.cluster.machines.forEach(machine -> machine.wallOffsetMillis = offsetMillis);
         scenario.scheduler.runFor(SECOND);
         scenario.simulation.waitUntilQuiescent();
+        return assertWriteHasWallTime();
+    }
+
+    private long assertWriteHasWallTime() {
         long startMillis = getLeaderWallMillis();
         scenario.commitWrite(SITE_B, scenario.createPlainWrite(key));
         long endMillis = getLeaderWallMillis();
@@ -140,6 +150,14 @@ class CommitTimestampTest {
 
     private long getLeaderWallMillis() {
         return getLeaderLoop(REMOTE_SHARD).getContext().clock().getWallMillis();
+    }
+
+    private long advanceLeaderClock(int shard, long deltaMicros) {
+        NodeLoop loop = getLeaderLoop(shard);
+        TimestampClock clock = loop.getTransactions().getClusterClock().getTimestampClock();
+        long nowNanos = loop.getContext().clock().getNanos();
+        clock.advanceTo(clock.getTimestamp(nowNanos) + deltaMicros, nowNanos);
+        return clock.getTimestamp(nowNanos);
     }
 
     private NodeLoop getLeaderLoop(int shard) {
