@@ -1,6 +1,5 @@
 package wold.simulation.commit;
 
-import wold.time.TimestampClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.COORDINATOR_SHARD;
 import static wold.simulation.Scenario.NEIGHBOR_SHARD;
@@ -21,6 +20,7 @@ import wold.raft.RaftHost;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedMachine;
 import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.time.TimestampClock;
 import wold.transaction.replica.CommitListener.Commit;
 
 /** {@link wold.simulation.TimestampChecker} checks the order of all timestamps in each of these scenarios too. */

@@ -1,6 +1,5 @@
 package wold.simulation.recovery;
 
-import wold.time.TimestampClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_C;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulatedMachine;
+import wold.time.TimestampClock;
 import wold.transaction.replica.CommitListener.Commit;
 
 class RecoveredTimestampTest {
@@ -24,7 +24,8 @@ class RecoveredTimestampTest {
         scenario.commitWrite(SITE_A, scenario.createPlainWrite(key));
         scenario.scheduler.runFor(SECOND);
         cluster.machines.forEach(Scenario::killMachine);
-        cluster.listMachines(machine -> machine.site != SITE_C).forEach(machine -> machine.unmountDisk(true, SimulatedMachine.UNTIL_STARTED));
+        cluster.listMachines(machine -> machine.site != SITE_C)
+                .forEach(machine -> machine.unmountDisk(true, SimulatedMachine.UNTIL_STARTED));
         // A ping in flight would carry the clock to the new processes.
         scenario.scheduler.runFor(SECOND);
         endIsolation.run();
@@ -59,7 +60,8 @@ class RecoveredTimestampTest {
             scenario.commitWrite(SITE_C, scenario.createPlainWrite(key));
             scenario.scheduler.runFor(SECOND);
             assertThat(cluster.timestamps.listWrites(scenario.client.model.getEncodedKey(key)))
-                    .map(write -> TimestampClock.getGeneration(write.timestamp())).containsExactly(1L);
+                    .map(write -> TimestampClock.getGeneration(write.timestamp()))
+                    .containsExactly(1L);
         }
     }
 }
