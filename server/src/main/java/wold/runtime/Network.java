@@ -7,6 +7,9 @@ public interface Network {
     /** The pool of the failure detector, which loop 0 uses and which never queues behind another pool. */
     int PROBE_POOL = -1;
 
+    /** Loop {@code n} sends snapshots in pool {@code FIRST_BULK_POOL - n}. */
+    int FIRST_BULK_POOL = -2;
+
     /** The pool of the first link thread. Lower pools belong to the loops. */
     int FIRST_LINK_POOL = 64;
 

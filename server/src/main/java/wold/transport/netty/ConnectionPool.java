@@ -14,14 +14,21 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.Network;
+import wold.transport.stripe.RetransmissionRate;
+import wold.transport.stripe.StripePolicy;
 
 /** The connections that one loop uses for one kind of traffic. Only that loop calls it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel, which is handled.
@@ -37,6 +44,11 @@ final class ConnectionPool {
 
     final TcpNetwork network;
     final EventLoop eventLoop;
+    final EpollTcpInfo tcpInfo = new EpollTcpInfo();
+    final Long2ObjectHashMap<StripedLink> linkById = new Long2ObjectHashMap<>();
+    /** Any thread may read it. */
+    final Map<Integer, RetransmissionRate> retransmissionRateByNodeId = new ConcurrentHashMap<>();
+
     private final int poolIndex;
     /** A closed connection stays here for the reconnect delay. */
     private final Int2ObjectHashMap<PeerConnection> connectionByNodeId = new Int2ObjectHashMap<>();
@@ -54,6 +66,10 @@ final class ConnectionPool {
 
     void sendFrame(int nodeId, byte[] array, int length) {
         if (network.isRemoved(nodeId)) {
+            return;
+        }
+        if (poolIndex != Network.PROBE_POOL && network.isUnusable(nodeId)) {
+            network.droppedFrames.increment();
             return;
         }
         PeerConnection connection = connectionByNodeId.get(nodeId);
@@ -121,23 +137,65 @@ final class ConnectionPool {
         }
     }
 
+    /** Never returns 0. */
+    long createLinkId() {
+        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE >> Byte.SIZE) << Byte.SIZE | (poolIndex & 0xFF);
+    }
+
+    /**
+     * Returns null, at both ends, inside a site or a host, where a retransmission takes no time, and for snapshots, which
+     * must not take bandwidth from commits.
+     */
+    @Nullable
+    StripedLink createLink(PeerConnection primary, PeerIdentity peer, long linkId, long peerLinkId) {
+        PeerIdentity self = network.settings.self();
+        if (poolIndex <= Network.FIRST_BULK_POOL
+                || peer.site().equals(self.site())
+                || HostAndPort.parse(peer.address())
+                        .host()
+                        .equals(HostAndPort.parse(self.address()).host())) {
+            return null;
+        }
+        StripePolicy policy = poolIndex == Network.PROBE_POOL ? StripePolicy.PROBES : StripePolicy.DATA;
+        var link = new StripedLink(this, policy, primary, peer.nodeId(), peerLinkId);
+        linkById.put(linkId, link);
+        return link;
+    }
+
+    RetransmissionRate getRetransmissionRate(int nodeId) {
+        return retransmissionRateByNodeId.computeIfAbsent(
+                nodeId, _ -> new RetransmissionRate(network.getRetransmissionRate(nodeId), System.nanoTime()));
+    }
+
+    @Nullable
+    PeerConnection dialStripe(StripedLink link) {
+        HostAndPort address = network.findAddress(link.peerId, 0);
+        return address == null || !network.canOpenStripe() ? null : dialAddress(link.peerId, address, link);
+    }
+
     private @Nullable PeerConnection openConnection(int nodeId) {
         HostAndPort address = network.findAddress(nodeId, attemptCountByNodeId.getAndIncrement(nodeId));
         if (address == null) {
             return null;
         }
+        PeerConnection connection = dialAddress(nodeId, address, null);
+        connectionByNodeId.put(nodeId, connection);
+        return connection;
+    }
+
+    private PeerConnection dialAddress(int nodeId, HostAndPort address, @Nullable StripedLink link) {
         Channel channel = new EpollSocketChannel();
         configureChannel(channel);
         eventLoop.register(channel);
-        channel.write(Unpooled.wrappedBuffer(new byte[] {(byte) poolIndex}));
+        channel.write(Unpooled.wrappedBuffer(new byte[] {(byte) (link == null ? poolIndex : link.peerLinkId)}));
         TcpSettings.Tls tls = network.settings.tls();
         if (tls != null) {
             channel.pipeline()
                     .addLast(tls.getClientContext()
                             .newHandler(channel.alloc(), address.host(), address.port(), network.handshakeExecutor));
         }
-        PeerConnection connection = PeerConnection.attachDialed(this, channel, nodeId);
-        connectionByNodeId.put(nodeId, connection);
+        PeerConnection connection = PeerConnection.attachDialed(this, channel, nodeId, link);
+
         network.resolver
                 .resolveAddress(address)
                 .thenAcceptAsync(resolved -> connectChannel(channel, connection, resolved), eventLoop);

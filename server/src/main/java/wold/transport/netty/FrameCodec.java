@@ -10,13 +10,14 @@ import wold.codec.DecodingException;
 /**
  * The frames of one connection. Each is a length, a CRC32C of what follows, the send time in wall-clock microseconds (0
  * unless delay is injected) and the payload. If the length's sign bit is set, the payload is compressed; the
- * checksum covers it before compression.
+ * checksum covers it before compression. The next bit marks a piece of a {@link StripedLink}.
  */
 final class FrameCodec {
     private static final int CHECKSUM_OFFSET = 4;
     private static final int SEND_TIME_OFFSET = 8;
     private static final int HEADER_BYTES = 16;
     private static final int COMPRESSED_FLAG = Integer.MIN_VALUE;
+    private static final int PIECE_FLAG = 1 << 30;
     /** A smaller frame fits one packet, and has little repetition. */
     private static final int MIN_COMPRESSED_BYTES = 1024;
 
@@ -28,7 +29,16 @@ final class FrameCodec {
     private int payloadLength;
 
     ByteBuf encodeFrame(ByteBufAllocator allocator, byte[] array, int length, long sendMicros, boolean mayCompress) {
-        outboundHeader.putInt(0, length).putLong(SEND_TIME_OFFSET, sendMicros);
+        return encodeWithFlags(allocator, array, length, sendMicros, mayCompress, 0);
+    }
+
+    ByteBuf encodePiece(ByteBufAllocator allocator, byte[] piece) {
+        return encodeWithFlags(allocator, piece, piece.length, 0, false, PIECE_FLAG);
+    }
+
+    private ByteBuf encodeWithFlags(
+            ByteBufAllocator allocator, byte[] array, int length, long sendMicros, boolean mayCompress, int flags) {
+        outboundHeader.putInt(0, length | flags).putLong(SEND_TIME_OFFSET, sendMicros);
         outboundHeader.putInt(CHECKSUM_OFFSET, computeChecksum(outboundHeader, array, length));
         boolean compresses = mayCompress && length >= MIN_COMPRESSED_BYTES;
         int capacity = compresses ? FrameCompressor.getMaxLength(length) : length;
@@ -50,7 +60,7 @@ final class FrameCodec {
             if (headerLength < HEADER_BYTES) {
                 return null;
             }
-            int length = inboundHeader.getInt(0) & ~COMPRESSED_FLAG;
+            int length = inboundHeader.getInt(0) & ~(COMPRESSED_FLAG | PIECE_FLAG);
             if (length > maxLength) {
                 throw new DecodingException("frame length=" + length + " is outside 0.." + maxLength);
             }
@@ -78,6 +88,11 @@ final class FrameCodec {
         return inboundHeader.getLong(SEND_TIME_OFFSET);
     }
 
+    /** Returns whether the frame that was decoded last is a piece. */
+    boolean isPiece() {
+        return (inboundHeader.getInt(0) & PIECE_FLAG) != 0;
+    }
+
     private static int copyAvailable(ByteBuf input, byte[] target, int offset) {
         int count = Math.min(input.readableBytes(), target.length - offset);
         input.readBytes(target, offset, count);
@@ -88,6 +103,6 @@ final class FrameCodec {
         checksum.reset();
         checksum.update(header.array(), header.arrayOffset() + SEND_TIME_OFFSET, Long.BYTES);
         checksum.update(array, 0, length);
-        return (int) checksum.getValue();
+        return (int) checksum.getValue() ^ (header.getInt(0) & PIECE_FLAG);
     }
 }

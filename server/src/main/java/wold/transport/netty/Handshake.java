@@ -10,8 +10,17 @@ import wold.codec.DecodingException;
  * The first frame in each direction of a connection. Every protocol version has the fields through {@code receiverId}.
  *
  * @param refusal why the sender refuses the receiver, or empty
+ * @param linkId names this connection at the sender; the lowest byte is its pool
+ * @param primaryLinkId for a stripe, the receiver's {@code linkId} of the primary connection; otherwise 0
  */
-record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int receiverId, String refusal) {
+record Handshake(
+        int protocolVersion,
+        String clusterId,
+        PeerIdentity sender,
+        int receiverId,
+        String refusal,
+        long linkId,
+        long primaryLinkId) {
     static final int MAX_BYTES = 4096;
     private static final int MAGIC = 0x574F4C44;
 
@@ -26,6 +35,8 @@ record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int
                 .writeBytes(sender.address().getBytes(UTF_8))
                 .writeVarint(receiverId)
                 .writeBytes(refusal.getBytes(UTF_8))
+                .writeLong(linkId)
+                .writeLong(primaryLinkId)
                 .toByteArray();
     }
 
@@ -39,7 +50,9 @@ record Handshake(int protocolVersion, String clusterId, PeerIdentity sender, int
                 readText(reader),
                 new PeerIdentity(reader.readVarint(), readText(reader), readText(reader), readText(reader)),
                 reader.readVarint(),
-                reader.hasRemaining() ? readText(reader) : "");
+                reader.hasRemaining() ? readText(reader) : "",
+                reader.hasRemaining() ? reader.readLong() : 0,
+                reader.hasRemaining() ? reader.readLong() : 0);
     }
 
     private static String readText(ByteReader reader) {

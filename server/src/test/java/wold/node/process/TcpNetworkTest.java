@@ -53,16 +53,20 @@ class TcpNetworkTest {
         final int port;
 
         Peer(int nodeId, String clusterId, Map<String, Long> delayNanosBySite) {
+            this(nodeId, clusterId, delayNanosBySite, "127.0.0.1");
+        }
+
+        Peer(int nodeId, String clusterId, Map<String, Long> delayNanosBySite, String host) {
             this.nodeId = nodeId;
             conditions = new InjectedConditions(delayNanosBySite);
             loops.forEach(loop -> loop.start(this));
             AtomicReference<TcpNetwork> acceptor = new AtomicReference<>();
             Channel listener = Listener.bindSocket(
                     loops.getFirst().getEventLoop(),
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    new InetSocketAddress(InetAddress.ofLiteral(host), 0),
                     channel -> acceptor.get().acceptConnection(channel));
             port = ((InetSocketAddress) listener.localAddress()).getPort();
-            var self = new PeerIdentity(nodeId, "node" + nodeId, "site" + nodeId, "127.0.0.1:" + port);
+            var self = new PeerIdentity(nodeId, "node" + nodeId, "site" + nodeId, host + ":" + port);
             network = new TcpNetwork(
                     new TcpSettings(clusterId, self, null, conditions),
                     loops.stream().map(LoopThread::getEventLoop).toList(),
@@ -174,6 +178,47 @@ class TcpNetworkTest {
         second.sendFrame(1, 1, (byte) 4);
         assertThat(first.arrivals.take().senderId()).isEqualTo(2);
         assertThat(first.network.getConnectionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsFrameOrderAcrossStripesAndClosesThemWithThePeer() throws InterruptedException {
+        Peer first = new Peer(1);
+        Peer second = new Peer(2, "cluster", Map.of(), "127.0.0.2");
+        first.network.registerPeer(2, "127.0.0.2:" + second.port);
+        first.sendFrame(1, 2, (byte) 1);
+        second.arrivals.take();
+        var random = new Random(1);
+        for (List<Peer> pair : List.of(List.of(first, second), List.of(second, first))) {
+            int previousCount = first.network.getConnectionCount();
+            // A frame that exceeds the congestion window opens stripes.
+            for (int round = 0; round < 10 || first.network.getConnectionCount() == previousCount; round++) {
+                List<byte[]> frames = List.of(new byte[10], new byte[8 << 20], new byte[20], new byte[100_000]);
+                for (byte[] frame : frames) {
+                    random.nextBytes(frame);
+                    pair.getFirst().sendFrame(1, pair.getLast().nodeId, frame);
+                }
+                for (byte[] frame : frames) {
+                    assertThat(Arrays.equals(pair.getLast().arrivals.take().frame(), frame))
+                            .isTrue();
+                }
+            }
+        }
+        second.stopLoops();
+        while (first.network.getConnectionCount() > 0) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void sendsSnapshotsOnTheirOwnConnection() throws InterruptedException {
+        Peer first = new Peer(1);
+        Peer second = new Peer(2);
+        first.registerPeer(second);
+        for (int pool : new int[] {0, Network.FIRST_BULK_POOL}) {
+            first.sendFrame(pool, 2, (byte) 1);
+            assertThat(second.arrivals.take().threadName()).isEqualTo("loop-0");
+        }
+        assertThat(first.network.getConnectionCount()).isEqualTo(2);
     }
 
     @Test

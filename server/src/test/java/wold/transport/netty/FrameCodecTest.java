@@ -91,7 +91,7 @@ class FrameCodecTest {
     @Test
     void handshakeMutationsDecodeDifferentlyOrFailCleanly() {
         Handshake handshake =
-                new Handshake(2, "cluster", new PeerIdentity(7, "a0", "a", "127.0.0.1:1"), 300, "refusal");
+                new Handshake(2, "cluster", new PeerIdentity(7, "a0", "a", "127.0.0.1:1"), 300, "refusal", 5, 6);
         assertThat(Handshake.decode(handshake.encode())).isEqualTo(handshake);
         Random random = new Random(3);
         for (int i = 0; i < 5000; i++) {

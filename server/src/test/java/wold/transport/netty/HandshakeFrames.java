@@ -9,7 +9,7 @@ public final class HandshakeFrames {
 
     public static byte[] encodeFrame(int protocolVersion, int receiverId) {
         byte[] payload = new Handshake(
-                        protocolVersion, "cluster", new PeerIdentity(1, "a0", "a", "127.0.0.1:1"), receiverId, "")
+                        protocolVersion, "cluster", new PeerIdentity(1, "a0", "a", "127.0.0.1:1"), receiverId, "", 1, 0)
                 .encode();
         return ByteBufUtil.getBytes(
                 new FrameCodec().encodeFrame(UnpooledByteBufAllocator.DEFAULT, payload, payload.length, 0, false));

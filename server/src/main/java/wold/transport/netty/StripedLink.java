@@ -1,0 +1,119 @@
+package wold.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import wold.runtime.Network;
+import wold.transport.stripe.StripePolicy;
+import wold.transport.stripe.StripeReceiver;
+import wold.transport.stripe.StripeSender;
+
+/**
+ * A primary connection to another site and its stripes, which together deliver frames in order. Each end dials the stripes
+ * on which it sends. Nothing is resent above TCP, so the failure of any connection closes them all.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class StripedLink {
+    private static final int BACKLOG_POLL_MILLIS = 1;
+
+    final PeerConnection primary;
+    final int peerId;
+    final long peerLinkId;
+
+    private final ConnectionPool pool;
+    private final StripeSender sender;
+    private final StripeReceiver receiver = new StripeReceiver(this::decodeFrames);
+    private final FrameCodec streamCodec = new FrameCodec();
+    private final Set<PeerConnection> stripes = new HashSet<>();
+    private boolean isPollScheduled;
+
+    StripedLink(ConnectionPool pool, StripePolicy policy, PeerConnection primary, int peerId, long peerLinkId) {
+        this.pool = pool;
+        this.primary = primary;
+        this.peerId = peerId;
+        this.peerLinkId = peerLinkId;
+        sender = new StripeSender(
+                policy, pool.getRetransmissionRate(peerId), primary, this::dialStripe, System.nanoTime());
+        sender.skipDirectFrames(primary.getUnlinkedFrameCount());
+    }
+
+    boolean isQueueFull() {
+        return sender.isQueueFull();
+    }
+
+    void writeFrame(ByteBuf frame) {
+        if (sender.beginDirectFrame(frame.readableBytes(), System.nanoTime())) {
+            primary.writeEncoded(frame);
+            return;
+        }
+        sender.queueFrame(ByteBufUtil.getBytes(frame));
+        frame.release();
+        sendPieces();
+    }
+
+    void receiveDirectFrame(byte[] frame, long sendMicros) {
+        receiver.receiveDirectFrame(frame.length, () -> primary.deliverFrame(frame, sendMicros));
+    }
+
+    void receivePiece(byte[] piece) {
+        if (primary.isOpen()) {
+            receiver.receivePiece(piece);
+        }
+    }
+
+    void onStripeEstablished(PeerConnection stripe, boolean isDialed) {
+        stripes.add(stripe);
+        if (isDialed) {
+            sender.addStripe(stripe, System.nanoTime());
+        }
+    }
+
+    /** Only the dialing end knows whether a piece may be lost with the stripe. */
+    void onStripeClosed(PeerConnection stripe, boolean isDialed, boolean hasFailed) {
+        stripes.remove(stripe);
+        if (isDialed && sender.removeStripe(stripe, System.nanoTime()) && hasFailed) {
+            primary.closeAsFailed();
+        }
+    }
+
+    boolean hasStripes() {
+        return !stripes.isEmpty();
+    }
+
+    void closeStripes() {
+        List.copyOf(stripes).forEach(PeerConnection::closeQuietly);
+    }
+
+    private boolean dialStripe() {
+        PeerConnection stripe = primary.isOpen() ? pool.dialStripe(this) : null;
+        return stripe != null && stripes.add(stripe);
+    }
+
+    private void sendPieces() {
+        sender.sendPieces(System.nanoTime());
+        if (sender.hasBacklog() && !isPollScheduled && primary.isOpen()) {
+            isPollScheduled = true;
+            pool.eventLoop.schedule(
+                    () -> {
+                        isPollScheduled = false;
+                        sendPieces();
+                    },
+                    BACKLOG_POLL_MILLIS,
+                    MILLISECONDS);
+        }
+    }
+
+    private void decodeFrames(byte[] bytes) {
+        for (ByteBuf input = Unpooled.wrappedBuffer(bytes); input.isReadable(); ) {
+            byte[] frame = streamCodec.decodeFrame(input, Network.MAX_FRAME_BYTES);
+            if (frame != null) {
+                primary.deliverFrame(frame, streamCodec.getSendMicros());
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package wold.transport.stripe;
+
+import org.jspecify.annotations.Nullable;
+
+/** The share of the recent packets to one peer that TCP has retransmitted. It outlives connections. Any thread may call it. */
+public final class RetransmissionRate {
+    /** A healthy link has occasional spurious retransmissions. */
+    private static final int IGNORED_RETRANSMISSIONS = 2;
+
+    private static final double RECENT_DECAY_NANOS = 1e9;
+    private static final double SUSTAINED_DECAY_NANOS = 10e9;
+
+    /** A lost acknowledgement causes a retransmission too, so this is a loss of about 11% in each direction. */
+    private static final double UNUSABLE_RATE = 0.2;
+
+    private static final double USABLE_RATE = 0.05;
+    /** More than one connection retransmits during an outage. */
+    private static final int MIN_UNUSABLE_RETRANSMISSIONS = 10;
+
+    private static final class DecayingCounts {
+        double packetCount;
+        double retransmissionCount;
+
+        void addSample(double decayFactor, long newPacketCount, long newRetransmissionCount) {
+            packetCount = packetCount * decayFactor + newPacketCount;
+            retransmissionCount = retransmissionCount * decayFactor + newRetransmissionCount;
+        }
+
+        double computeRate() {
+            return Math.clamp((retransmissionCount - IGNORED_RETRANSMISSIONS) / Math.max(1, packetCount), 0, 1);
+        }
+    }
+
+    private final DecayingCounts recent = new DecayingCounts();
+    private final DecayingCounts sustained = new DecayingCounts();
+    private final @Nullable RetransmissionRate peerRate;
+    private long sampleNanos;
+    private boolean isUnusable;
+
+    /** {@code peerRate} gets the samples of all links to the same peer, so a link with few packets learns of a loss too. */
+    public RetransmissionRate(@Nullable RetransmissionRate peerRate, long nowNanos) {
+        this.peerRate = peerRate;
+        sampleNanos = nowNanos;
+    }
+
+    public synchronized void recordPackets(long nowNanos, long packetCount, long retransmissionCount) {
+        if (peerRate != null) {
+            peerRate.recordPackets(nowNanos, packetCount, retransmissionCount);
+        }
+        long elapsedNanos = Math.max(0, nowNanos - sampleNanos);
+        sampleNanos += elapsedNanos;
+        recent.addSample(Math.exp(-elapsedNanos / RECENT_DECAY_NANOS), packetCount, retransmissionCount);
+        sustained.addSample(Math.exp(-elapsedNanos / SUSTAINED_DECAY_NANOS), packetCount, retransmissionCount);
+        isUnusable = isUnusable
+                ? recent.computeRate() > USABLE_RATE
+                : recent.computeRate() >= UNUSABLE_RATE && recent.retransmissionCount >= MIN_UNUSABLE_RETRANSMISSIONS;
+    }
+
+    /** Returns the rate over about a second before the last sample. */
+    synchronized double getRecentRate() {
+        return recent.computeRate();
+    }
+
+    synchronized double getPacketsPerSecond() {
+        return recent.packetCount * 1e9 / RECENT_DECAY_NANOS;
+    }
+
+    /** Returns a rate that rises within a second and falls over about ten, as of the last sample. */
+    synchronized double getExpectedRate() {
+        return peerRate != null ? peerRate.getExpectedRate() : Math.max(recent.computeRate(), sustained.computeRate());
+    }
+
+    /** Returns the rate over about ten seconds. */
+    public synchronized double getSustainedRate(long nowNanos) {
+        recordPackets(nowNanos, 0, 0);
+        return sustained.computeRate();
+    }
+
+    /** Returns whether the link loses so many packets that the peer must be treated as lost. */
+    public synchronized boolean isUnusable(long nowNanos) {
+        if (isUnusable) {
+            recordPackets(nowNanos, 0, 0);
+        }
+        return isUnusable;
+    }
+}

@@ -1,0 +1,130 @@
+package wold.transport.stripe;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stripes of one link, which are its additional connections. Each has at most one piece in flight, so a lost packet
+ * delays no other piece, and their number is the link's congestion window. It grows while pieces find no idle stripe, and
+ * shrinks while round trips or retransmissions show a full queue in the network.
+ */
+final class StripeSet {
+    private static final int MAX_PENDING_DIALS = 64;
+    private static final int INITIAL_STRIPE_LIMIT = 4;
+    /** The limit of the window, as a multiple of the packets that the link has recently sent per round trip. */
+    private static final int WINDOW_GAIN = 4;
+
+    private static final double SMOOTHING_FACTOR = 1.0 / 32;
+    private static final long CONGESTED_QUEUE_MICROS = 25_000;
+    private static final double CONGESTED_RETRANSMISSION_RATE = 0.1;
+    private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final long CONGESTION_MEMORY_NANOS = SECONDS.toNanos(10);
+
+    private final StripePolicy policy;
+    private final RetransmissionRate rate;
+    private final BooleanSupplier dialer;
+    /** The least recently used stripe is first. */
+    private final ArrayDeque<MeteredSocket> activeStripes = new ArrayDeque<>();
+
+    private final ArrayDeque<MeteredSocket> spareStripes = new ArrayDeque<>();
+    private int pendingDialCount;
+    private long minRoundTripMicros;
+    private double meanQueueMicros;
+    private double meanPiecePackets = 1;
+    private long growthResumeNanos;
+    private long congestionNanos;
+
+    StripeSet(
+            StripePolicy policy, RetransmissionRate rate, BooleanSupplier dialer, long roundTripMicros, long nowNanos) {
+        this.policy = policy;
+        this.rate = rate;
+        this.dialer = dialer;
+        minRoundTripMicros = roundTripMicros;
+        growthResumeNanos = nowNanos;
+        congestionNanos = nowNanos - CONGESTION_MEMORY_NANOS;
+    }
+
+    void addStripe(StripeSocket socket, long nowNanos) {
+        pendingDialCount--;
+        activeStripes.addFirst(new MeteredSocket(socket, rate, nowNanos));
+    }
+
+    /** Returns false if the socket had not been added, so that its dial has failed. */
+    boolean removeStripe(StripeSocket socket, long nowNanos) {
+        if (activeStripes.removeIf(stripe -> stripe.socket.equals(socket))
+                || spareStripes.removeIf(stripe -> stripe.socket.equals(socket))) {
+            return true;
+        }
+        pendingDialCount--;
+        growthResumeNanos = nowNanos + ADJUSTMENT_INTERVAL_NANOS;
+        return false;
+    }
+
+    boolean wasRecentlyCongested(long nowNanos) {
+        return nowNanos - congestionNanos < CONGESTION_MEMORY_NANOS;
+    }
+
+    /** Returns null if none is idle. */
+    @Nullable
+    MeteredSocket selectIdleStripe(int piecePackets, long nowNanos) {
+        meanPiecePackets += (piecePackets - meanPiecePackets) * SMOOTHING_FACTOR;
+        shrinkIfCongested(nowNanos);
+        for (Iterator<MeteredSocket> iterator = activeStripes.iterator(); iterator.hasNext(); ) {
+            MeteredSocket stripe = iterator.next();
+            if (nowNanos - stripe.getWriteNanos() < MICROSECONDS.toNanos(minRoundTripMicros)) {
+                break;
+            }
+            if (stripe.isIdle(nowNanos)) {
+                iterator.remove();
+                activeStripes.add(stripe);
+                StripeSocket.State state = stripe.getLastState();
+                minRoundTripMicros = Math.min(minRoundTripMicros, state.roundTripMicros());
+                meanQueueMicros += (state.roundTripMicros() - minRoundTripMicros - meanQueueMicros) * SMOOTHING_FACTOR;
+                return stripe;
+            }
+        }
+
+        return null;
+    }
+
+    void growWindow(long waitingPacketCount, long nowNanos) {
+        double packetsPerRoundTrip = rate.getPacketsPerSecond() * minRoundTripMicros / SECONDS.toMicros(1);
+        double limit = Math.min(
+                policy.maxStripeCount, INITIAL_STRIPE_LIMIT + WINDOW_GAIN * packetsPerRoundTrip / meanPiecePackets);
+        double targetCount = Math.min(limit, activeStripes.size() + 1 + waitingPacketCount / meanPiecePackets);
+        while (activeStripes.size() + pendingDialCount + 1 <= targetCount && nowNanos - growthResumeNanos >= 0) {
+            if (!spareStripes.isEmpty()) {
+                activeStripes.addFirst(spareStripes.pop());
+            } else if (pendingDialCount < MAX_PENDING_DIALS && dialer.getAsBoolean()) {
+                pendingDialCount++;
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void shrinkIfCongested(long nowNanos) {
+
+        if (!policy.yieldsToCongestion
+                || nowNanos - congestionNanos < ADJUSTMENT_INTERVAL_NANOS
+                || (meanQueueMicros < CONGESTED_QUEUE_MICROS && rate.getRecentRate() < CONGESTED_RETRANSMISSION_RATE)) {
+            return;
+        }
+        congestionNanos = nowNanos;
+        growthResumeNanos = nowNanos + ADJUSTMENT_INTERVAL_NANOS;
+        for (int remaining = Math.ceilDiv(activeStripes.size(), 8); remaining > 0; remaining--) {
+            spareStripes.push(activeStripes.removeLast());
+        }
+        if (activeStripes.isEmpty()) {
+            // A delay that remains without stripes belongs to the route.
+            minRoundTripMicros += (long) meanQueueMicros;
+            meanQueueMicros = 0;
+        }
+    }
+}
