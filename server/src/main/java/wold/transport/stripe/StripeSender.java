@@ -29,6 +29,14 @@ public final class StripeSender {
     /** A small block needs as much parity as data, so frames wait this long to share one. */
     private static final long MIN_SMALL_BLOCK_INTERVAL_NANOS = 2_000_000;
 
+    /**
+     * After this many packets, a healthy link sends one block with parity. That keeps its stripes open in firewalls, and
+     * their code compiled at both ends.
+     */
+    private static final int KEEPALIVE_INTERVAL_PACKETS = 1000;
+
+    private static final int KEEPALIVE_PARITY_COUNT = 2;
+
     private final StripePolicy policy;
     private final RetransmissionRate rate;
     private final MeteredSocket primary;
@@ -36,7 +44,9 @@ public final class StripeSender {
     private final ArrayDeque<ByteBuffer> queuedFrames = new ArrayDeque<>();
     private final ArrayDeque<byte[]> unsentPieces = new ArrayDeque<>();
     private boolean blockHasParity;
-    private long blockNanos;
+    private boolean isKeepaliveDue;
+ private int directPacketCount;
+ private long blockNanos;
     private long queuedBytes;
     private long nextSequence;
     private long nextDirectSequence;
@@ -61,7 +71,13 @@ public final class StripeSender {
                 || needsParity(getParityLossRate(nowNanos))) {
             return false;
         }
-        if (nextDirectSequence != nextSequence) {
+        directPacketCount += primary.countPackets(length);
+ if (directPacketCount >= KEEPALIVE_INTERVAL_PACKETS) {
+ directPacketCount = 0;
+ isKeepaliveDue = stripes.maintainReserve();
+ if (isKeepaliveDue) { return false; }
+ }
+ if (nextDirectSequence != nextSequence) {
             primary.writePiece(new PieceHeader(nextSequence, 0, 1, 0).allocatePiece(), nowNanos);
         }
         nextDirectSequence = ++nextSequence;
@@ -150,12 +166,13 @@ public final class StripeSender {
                         maxPiecePackets * primary.getLastState().packetBytes())
                 - PIECE_OVERHEAD_BYTES;
         byte[] content = dequeueBytes((int) Math.min(queuedBytes, (long) maxBodyBytes * ErasureCode.MAX_DATA_PIECES));
-        int minDataCount = needsParity(getParityLossRate(nowNanos))
+        int minDataCount = isKeepaliveDue || needsParity(getParityLossRate(nowNanos))
                 ? Math.min(MIN_PIECES_PER_PARITY, primary.countPackets(content.length) / MIN_PIECE_PACKETS)
                 : 1;
         int dataCount = Math.max(minDataCount, Math.ceilDiv(content.length, maxBodyBytes));
         int piecePackets = primary.countPackets(Math.ceilDiv(content.length, dataCount));
-        int parityCount = computeParityCount(dataCount, piecePackets, getParityLossRate(nowNanos));
+        int parityCount = isKeepaliveDue ? KEEPALIVE_PARITY_COUNT : computeParityCount(dataCount, piecePackets, getParityLossRate(nowNanos));
+ isKeepaliveDue = false;
         blockHasParity = parityCount > 0;
         blockNanos = nowNanos;
         Collections.addAll(unsentPieces, Block.encodePieces(nextSequence++, content, dataCount, parityCount));

@@ -20,6 +20,10 @@ final class StripeSet {
     /** The limit of the window, as a multiple of the packets that the link has recently sent per round trip. */
     private static final int WINDOW_GAIN = 4;
 
+    /** A loss of 1% needs about this many stripes for each packet per round trip. */
+    private static final double RESERVE_STRIPES_PER_PACKET = 0.8;
+
+    private static final int RESERVE_DIALS_PER_CALL = 3;
     private static final double SMOOTHING_FACTOR = 1.0 / 32;
     private static final long CONGESTED_QUEUE_MICROS = 25_000;
     private static final double CONGESTED_RETRANSMISSION_RATE = 0.1;
@@ -93,20 +97,44 @@ final class StripeSet {
         return null;
     }
 
+    /**
+     * Opens a few of the stripes that a sudden loss would need, because hundreds of handshakes at once take seconds.
+     * Returns false if the link has too little traffic to need any.
+     */
+    boolean maintainReserve() {
+        double reserveCount = Math.min(policy.maxStripeCount, RESERVE_STRIPES_PER_PACKET * getPacketsPerRoundTrip());
+        if (reserveCount < INITIAL_STRIPE_LIMIT) {
+            return false;
+        }
+        int missingCount = (int) reserveCount - activeStripes.size() - spareStripes.size() - pendingDialCount;
+        for (int remaining = Math.min(RESERVE_DIALS_PER_CALL, missingCount); remaining > 0 && dialStripe(); ) {
+            remaining--;
+        }
+        return true;
+    }
+
     void growWindow(long waitingPacketCount, long nowNanos) {
-        double packetsPerRoundTrip = rate.getPacketsPerSecond() * minRoundTripMicros / SECONDS.toMicros(1);
+        
         double limit = Math.min(
-                policy.maxStripeCount, INITIAL_STRIPE_LIMIT + WINDOW_GAIN * packetsPerRoundTrip / meanPiecePackets);
+                policy.maxStripeCount, INITIAL_STRIPE_LIMIT + WINDOW_GAIN * getPacketsPerRoundTrip() / meanPiecePackets);
         double targetCount = Math.min(limit, activeStripes.size() + 1 + waitingPacketCount / meanPiecePackets);
         while (activeStripes.size() + pendingDialCount + 1 <= targetCount && nowNanos - growthResumeNanos >= 0) {
             if (!spareStripes.isEmpty()) {
                 activeStripes.addFirst(spareStripes.pop());
-            } else if (pendingDialCount < MAX_PENDING_DIALS && dialer.getAsBoolean()) {
-                pendingDialCount++;
-            } else {
+            } else if (!dialStripe()) {
                 return;
             }
         }
+    }
+
+    private boolean dialStripe() {
+        boolean hasDialed = pendingDialCount < MAX_PENDING_DIALS && dialer.getAsBoolean();
+        pendingDialCount += hasDialed ? 1 : 0;
+        return hasDialed;
+    }
+
+    private double getPacketsPerRoundTrip() {
+        return rate.getPacketsPerSecond() * minRoundTripMicros / SECONDS.toMicros(1);
     }
 
     private void shrinkIfCongested(long nowNanos) {

@@ -13,10 +13,11 @@ class StripeSenderTest {
     private final ModelLink link = new ModelLink(StripePolicy.DATA);
 
     @Test
-    void addsNoBytesToAHealthyLink() {
-        link.sendFrames(FRAME_BYTES, 2, 2_000);
+    void keepsAReserveOfStripesForUnderTwoPercentOfAHealthyLink() {
+        link.sendFrames(FRAME_BYTES, 2, 12_000);
         link.sendFrames(FRAME_BYTES, 2, 1_000);
-        assertThat(link.sentBytes).isEqualTo(500L * FRAME_BYTES);
+        assertThat(link.sentBytes).isLessThan(510L * FRAME_BYTES);
+ assertThat(link.stripeCount).isBetween(250, 300);
         assertThat(link.getLatencyMillis(1)).isEqualTo(20);
     }
 
@@ -44,7 +45,7 @@ class StripeSenderTest {
         link.sendFrames(2_500, 2, 40_000);
         link.sendFrames(2_500, 2, 1_000);
         assertThat(link.stripeCount).isPositive();
-        assertThat(link.sentBytes).isEqualTo(500L * 2_500);
+        assertThat(link.sentBytes).isLessThan(510L * 2_500);
     }
 
     @Test
