@@ -19,6 +19,7 @@ tests:
       - {series: 'wold_request_duration_seconds_count{job="wold",instance="a0"}', values: '0+1000x30'}
       - {series: 'wold_oldest_mark_seconds{job="wold",instance="a0"}', values: '1x30'}
       - {series: 'wold_peer_malformed_messages_total{job="wold",instance="a0"}', values: '0x30'}
+      - {series: 'wold_peer_retransmission_ratio{job="wold",instance="a0"}', values: '0.0004x30'}
       - {series: 'wold_certificate_expiry_timestamp_seconds{job="wold",instance="a0"}', values: '2700000x30'}
       - {series: 'wold_certificate_reload_failed{job="wold",instance="a0"}', values: '0x30'}
     promql_expr_test:
@@ -41,6 +42,7 @@ tests:
       - {series: 'wold_request_duration_seconds_count{job="wold",instance="a0"}', values: '0+1000x30'}
       - {series: 'wold_oldest_mark_seconds{job="wold",instance="a0"}', values: '11x30'}
       - {series: 'wold_peer_malformed_messages_total{job="wold",instance="a0"}', values: '0+1x30'}
+      - {series: 'wold_peer_retransmission_ratio{job="wold",instance="a0"}', values: '0.0006x30'}
       - {series: 'wold_certificate_expiry_timestamp_seconds{job="wold",instance="a0"}', values: '500000x30'}
       - {series: 'wold_certificate_reload_failed{job="wold",instance="a0"}', values: '1x30'}
     alert_rule_test:
@@ -116,6 +118,12 @@ tests:
           - exp_labels: {severity: warning, job: wold, instance: a0}
             exp_annotations:
               summary: The node cannot decode messages of a peer. Read its log.
+      - alertname: WoldLossyLink
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: wold, instance: a0}
+            exp_annotations:
+              summary: The node resends packets to another site. `wold cluster status` names the link.
       - alertname: WoldCertificateExpiresSoon
         eval_time: 20m
         exp_alerts:

@@ -73,6 +73,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node cannot decode messages of a peer. Read its log.
+      - alert: WoldLossyLink
+        expr: avg_over_time(wold_peer_retransmission_ratio[2m]) > 0.0005
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node resends packets to another site. `wold cluster status` names the link.
       - alert: WoldCertificateExpiresSoon
         expr: wold_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

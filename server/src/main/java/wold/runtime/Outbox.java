@@ -7,7 +7,7 @@ import wold.codec.ByteWriter;
  * delayed, reordered and duplicated. A message to the own node is delivered later too, never inside this call.
  */
 public interface Outbox {
-    /** Messages of this type use the loop's own connection, so that they do not delay a link that loops share. */
+    /** Messages of this type use a connection of their own, so that they delay no other message. */
     int BULK_TYPE = 47;
 
     /** A frame with a message of this type waits for no frame budget, and for no period of the receiving loop. */

@@ -14,6 +14,7 @@ import wold.runtime.CacheLines;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
+import wold.runtime.Network;
 import wold.runtime.Outbox;
 import wold.runtime.PriorityTask;
 import wold.runtime.Routes;
@@ -61,7 +62,8 @@ public final class LoopTransport implements Outbox {
         maxInboxBytes = settings.maxInboxBytes();
 
         peerOutbox = new FrameOutbox(this::dispatchFrame);
-        bulkOutbox = new FrameOutbox(this::sendFrame);
+        bulkOutbox = new FrameOutbox(
+                (nodeId, frame) -> transport.sendFrame(Network.FIRST_BULK_POOL - context.loopIndex(), nodeId, frame));
         contactOutbox =
                 new FrameOutbox((nodeId, frame) -> transport.getLoop(0).postProbes(nodeId, frame.toByteArray()));
         siblingOutbox = new FrameOutbox(

@@ -236,6 +236,10 @@ public final class Metrics {
                 "Recent mean lateness of the busiest loop",
                 (double) snapshot.loopLagNanos() / NANOS_PER_SECOND);
         addCounter("loop_iterations", "Iterations of all loops", snapshot.loopIterationCount());
+        addGauge(
+                "peer_retransmission_ratio",
+                "Recent share of retransmitted packets on the worst link to another site",
+                snapshot.retransmissionRateByPeer().values().stream().reduce(0.0, Math::max));
         addGauge("peer_connections", "Open peer connections", snapshot.peerConnectionCount());
         addCounter(
                 "peer_sent_frames",

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import wold.transaction.support.TransactionStatistics;
  * @param unreadyReason null if the node is ready
  * @param ledShards the shards that this node serves as leader
  * @param latencyMicros a compressed HdrHistogram of all requests
+ * @param retransmissionRateByPeer by node name, for the links to other sites that lose packets; null before release 0.4.0
  * @param certificate null without TLS
  */
 public record NodeReport(
@@ -46,6 +48,7 @@ public record NodeReport(
         long conflictCount,
         byte[] latencyMicros,
         List<ContendedKey> contendedKeys,
+        @Nullable Map<String, Double> retransmissionRateByPeer,
         @Nullable CertificateStatus certificate) {
 
     public static final String LOST_DISKS_ADVICE =
@@ -88,6 +91,7 @@ public record NodeReport(
                 snapshot.sumTransactions(TransactionStatistics::conflictCount),
                 encodeHistogram(snapshot.mergeLatencyMicros()),
                 listContendedKeys(status),
+                snapshot.retransmissionRateByPeer(),
                 snapshot.certificate());
     }
 

@@ -1,6 +1,7 @@
 package wold.node.monitoring;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public record ProcessStatus(
         long loopLagNanos,
         int peerConnectionCount,
         long unsentFrameCount,
+        Map<String, Double> retransmissionRateByPeer,
         TransportCounters transport,
         @Nullable CertificateStatus certificate) {
 

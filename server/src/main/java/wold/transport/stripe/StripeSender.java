@@ -45,8 +45,8 @@ public final class StripeSender {
     private final ArrayDeque<byte[]> unsentPieces = new ArrayDeque<>();
     private boolean blockHasParity;
     private boolean isKeepaliveDue;
- private int directPacketCount;
- private long blockNanos;
+    private int directPacketCount;
+    private long blockNanos;
     private long queuedBytes;
     private long nextSequence;
     private long nextDirectSequence;
@@ -72,12 +72,14 @@ public final class StripeSender {
             return false;
         }
         directPacketCount += primary.countPackets(length);
- if (directPacketCount >= KEEPALIVE_INTERVAL_PACKETS) {
- directPacketCount = 0;
- isKeepaliveDue = stripes.maintainReserve();
- if (isKeepaliveDue) { return false; }
- }
- if (nextDirectSequence != nextSequence) {
+        if (directPacketCount >= KEEPALIVE_INTERVAL_PACKETS) {
+            directPacketCount = 0;
+            isKeepaliveDue = stripes.maintainReserve();
+            if (isKeepaliveDue) {
+                return false;
+            }
+        }
+        if (nextDirectSequence != nextSequence) {
             primary.writePiece(new PieceHeader(nextSequence, 0, 1, 0).allocatePiece(), nowNanos);
         }
         nextDirectSequence = ++nextSequence;
@@ -171,8 +173,10 @@ public final class StripeSender {
                 : 1;
         int dataCount = Math.max(minDataCount, Math.ceilDiv(content.length, maxBodyBytes));
         int piecePackets = primary.countPackets(Math.ceilDiv(content.length, dataCount));
-        int parityCount = isKeepaliveDue ? KEEPALIVE_PARITY_COUNT : computeParityCount(dataCount, piecePackets, getParityLossRate(nowNanos));
- isKeepaliveDue = false;
+        int parityCount = isKeepaliveDue
+                ? KEEPALIVE_PARITY_COUNT
+                : computeParityCount(dataCount, piecePackets, getParityLossRate(nowNanos));
+        isKeepaliveDue = false;
         blockHasParity = parityCount > 0;
         blockNanos = nowNanos;
         Collections.addAll(unsentPieces, Block.encodePieces(nextSequence++, content, dataCount, parityCount));

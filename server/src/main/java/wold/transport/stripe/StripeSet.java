@@ -114,9 +114,10 @@ final class StripeSet {
     }
 
     void growWindow(long waitingPacketCount, long nowNanos) {
-        
+
         double limit = Math.min(
-                policy.maxStripeCount, INITIAL_STRIPE_LIMIT + WINDOW_GAIN * getPacketsPerRoundTrip() / meanPiecePackets);
+                policy.maxStripeCount,
+                INITIAL_STRIPE_LIMIT + WINDOW_GAIN * getPacketsPerRoundTrip() / meanPiecePackets);
         double targetCount = Math.min(limit, activeStripes.size() + 1 + waitingPacketCount / meanPiecePackets);
         while (activeStripes.size() + pendingDialCount + 1 <= targetCount && nowNanos - growthResumeNanos >= 0) {
             if (!spareStripes.isEmpty()) {

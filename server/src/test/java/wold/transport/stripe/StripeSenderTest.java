@@ -17,7 +17,7 @@ class StripeSenderTest {
         link.sendFrames(FRAME_BYTES, 2, 12_000);
         link.sendFrames(FRAME_BYTES, 2, 1_000);
         assertThat(link.sentBytes).isLessThan(510L * FRAME_BYTES);
- assertThat(link.stripeCount).isBetween(250, 300);
+        assertThat(link.stripeCount).isBetween(250, 300);
         assertThat(link.getLatencyMillis(1)).isEqualTo(20);
     }
 

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -33,6 +35,8 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     private static final int MAX_LISTED_SHARDS = 8;
     private static final Duration MIN_CERTIFICATE_VALIDITY = Duration.ofDays(30);
 
+    private static final double LOSSY_RETRANSMISSION_RATE = 0.0005;
+
     /** {@code report} is null if the node did not answer, and then {@code failure} says why. */
     public record NodeView(ClusterFile.Node node, @Nullable NodeReport report, String failure) {
         public boolean isReady() {
@@ -44,6 +48,9 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             List<String> warnings = new ArrayList<>();
             if (report != null && report.pressure() != LoopStorage.Pressure.NONE) {
                 warnings.add("refuses writes: " + report.pressure());
+            }
+            if (report != null && report.retransmissionRateByPeer() != null) {
+                describeLossyLinks(report.retransmissionRateByPeer()).ifPresent(warnings::add);
             }
             CertificateStatus certificate = report == null ? null : report.certificate();
             if (certificate != null) {
@@ -256,6 +263,16 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         text.append(formatSummary());
         listProblems().forEach(line -> text.append('\n').append(line));
         return text.toString();
+    }
+
+    static Optional<String> describeLossyLinks(Map<String, Double> retransmissionRateByPeer) {
+        return retransmissionRateByPeer.entrySet().stream()
+                .filter(entry -> entry.getValue() > LOSSY_RETRANSMISSION_RATE)
+                .map(entry -> String.format(
+                        Locale.ROOT, "%s (%.2f%% of packets resent)", entry.getKey(), 100 * entry.getValue()))
+                .sorted()
+                .reduce((first, second) -> first + ", " + second)
+                .map(links -> "lossy link to " + links);
     }
 
     private String describeWait(NodeReport.WaitingReplica replica) {
