@@ -49,7 +49,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     private long tickClockNanos;
     private long epochRenewalNanos;
-    private int handledRollbackCount;
     private boolean isBacklogScheduled;
 
     /** Learns each value of {@link #getLeaderId}, which starts as {@code PeerStatus.NO_NODE}. Must not call the host. */
@@ -375,8 +374,8 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     private void pollRollback() {
         int rollbackCount = loop.rollbackDetector.getRollbackCount();
-        if (rollbackCount != handledRollbackCount) {
-            handledRollbackCount = rollbackCount;
+        if (rollbackCount != loop.handledRollbackCount) {
+            loop.handledRollbackCount = rollbackCount;
             groups.forEach(group -> group.lifecycle.distrustState());
         }
     }

@@ -79,6 +79,9 @@ public final class RaftLoop {
     long uncompiledUntilNanos = Long.MIN_VALUE;
     private long highLagStartNanos = Long.MAX_VALUE;
     private boolean isStarved;
+    /** The rollbacks after which this loop has stopped leading. */
+    public int handledRollbackCount;
+
     public int groupCount;
     long remainingApplyCount;
     DiskTrust diskTrust = DiskTrust.BY_IDENTITY;

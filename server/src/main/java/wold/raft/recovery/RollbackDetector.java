@@ -62,6 +62,9 @@ public final class RollbackDetector {
         long contactNanos;
         long latestEchoNanos = NO_ECHO;
 
+        /** The rollbacks that the peer had detected when it sent that echo. */
+        int rollbackCount;
+
         /** Whether a silence ended at {@code silenceEndNanos}, and the peer has echoed no later stamp. */
         boolean awaitsEcho;
 
@@ -80,12 +83,15 @@ public final class RollbackDetector {
         }
 
         /** Returns whether an echo was awaited. */
-        boolean recordStamp(long nowNanos, long echoNanos) {
+        boolean recordStamp(long nowNanos, long echoNanos, int peerRollbackCount) {
             // A stamp with an outdated echo may be a delayed one of an earlier process, so it must not hide a silence.
             if (echoNanos >= latestEchoNanos || isSilent(nowNanos)) {
                 recordContact(nowNanos);
             }
-            latestEchoNanos = Math.max(latestEchoNanos, echoNanos);
+            if (echoNanos > latestEchoNanos) {
+                latestEchoNanos = echoNanos;
+                rollbackCount = peerRollbackCount;
+            }
             boolean wasAwaitingEcho = awaitsEcho;
             awaitsEcho &= echoNanos < silenceEndNanos;
             return wasAwaitingEcho;
@@ -123,7 +129,7 @@ public final class RollbackDetector {
     }
 
     public synchronized void writeStamp(int targetId, ByteWriter writer) {
-        writer.writeLong(processId).writeLong(readClock());
+        writer.writeLong(processId).writeLong(readClock()).writeVarint(rollbackCount.get());
         PeerClock peer = clocksByNodeId.get(targetId);
         if (peer != null) {
             writer.writeLong(peer.processId).writeLong(peer.latestNanos).writeLong(peer.beforeGapNanos);
@@ -140,10 +146,17 @@ public final class RollbackDetector {
         return peer.awaitsEcho;
     }
 
+    /** Returns whether the echo of {@code nodeId} follows a rollback that it detected after it sent {@code messageRollbackCount}. */
+    public synchronized boolean hasLaterRollback(int nodeId, int messageRollbackCount) {
+        PeerContact peer = contactsByNodeId.get(nodeId);
+        return peer != null && peer.rollbackCount > messageRollbackCount;
+    }
+
     /** Returns whether to answer with a stamp at once, which shortens {@link #isAwaitingEcho} on both nodes. */
     public synchronized boolean handleStamp(int senderId, ByteReader body) {
         long peerProcessId = body.readLong();
         long peerNanos = body.readLong();
+        int peerRollbackCount = body.readVarint();
         boolean hasEcho = body.hasRemaining() && body.readLong() == processId;
         long echoNanos = hasEcho ? body.readLong() : NO_ECHO;
         long earlierEchoNanos = hasEcho ? body.readLong() : 0;
@@ -164,7 +177,7 @@ public final class RollbackDetector {
         peer.latestNanos = Math.max(peer.latestNanos, peerNanos);
         boolean needsAnswer = contactsByNodeId
                 .computeIfAbsent(senderId, _ -> new PeerContact(nowNanos))
-                .recordStamp(nowNanos, echoNanos);
+                .recordStamp(nowNanos, echoNanos, peerRollbackCount);
         if (hasEcho && (echoNanos > nowNanos || isInGap(echoNanos) || isInGap(earlierEchoNanos))) {
             recordRollback("node=" + senderId + " has a message that this process has not sent");
         } else if (peerNanos - TOLERANCE_NANOS > peer.computeUpperBound(nowNanos)) {

@@ -100,7 +100,7 @@ public final class Follower {
 
     /** Decodes what {@link Progress#sendAppend} encodes. */
     public void handleAppend(int senderId, ByteReader body) {
-        if (!acceptLeader(senderId, body.readVarlong())
+        if (!acceptLeader(senderId, body.readVarlong(), body.readVarint())
                 || !group.diskFence.observeOwnEpoch(senderId, body.readVarlong())) {
             return;
         }
@@ -331,7 +331,12 @@ public final class Follower {
         return chunk.lastIndex() <= group.getCommitIndex() || log.hasPosition(chunk.lastTerm(), chunk.lastIndex());
     }
 
+    /** For the messages of a snapshot, which has only applied entries. */
     private boolean acceptLeader(int senderId, long term) {
+        return acceptLeader(senderId, term, Integer.MAX_VALUE);
+    }
+
+    private boolean acceptLeader(int senderId, long term, int rollbackCount) {
         if (!group.observeTerm(term)) {
             group.sendMessage(senderId, new RaftMessage.TermNotice(group.getTerm()));
             return false;
@@ -354,7 +359,10 @@ public final class Follower {
         }
         messageClockNanos = clockNanos;
         recordContact();
-        isLeaderUnverified = isLeaderUnverified && loop.rollbackDetector.isAwaitingEcho(senderId);
+        // A restored leader's echo can overtake the appends that it sent before it detected the rollback.
+        isLeaderUnverified = isLeaderUnverified
+                && (loop.rollbackDetector.isAwaitingEcho(senderId)
+                        || loop.rollbackDetector.hasLaterRollback(senderId, rollbackCount));
         return !isLeaderUnverified;
     }
 

@@ -500,6 +500,7 @@ public final class Progress {
         ByteWriter writer = loop.outbox
                 .beginMessage(nodeId, group.shard, RaftMessage.APPEND)
                 .writeVarint(group.getTerm())
+                .writeVarint(loop.handledRollbackCount)
                 .writeVarint(group.storage.getDiskEpoch(nodeId).claimed())
                 .writeVarint(epoch)
                 .writeVarint(leader.getSentRound())

@@ -2,6 +2,7 @@ package wold.raft.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,23 @@ class MemorySnapshotTest {
             withExceptions = AssertionError.class)
     void suspendedFollowerRefusesARestoredLeader() {
         assertRestoredLeaderCommitsNothing(true);
+    }
+
+    /** The loops of a node have separate connections, so another loop's stamps can overtake the append. */
+    @Test
+    void followerRefusesAnAppendThatTheRestoredLeadersEchoHasOvertaken() {
+        List<TestCluster.Envelope> appends = new ArrayList<>();
+        long term = getReplica(1).getTerm();
+        cluster.isLost = envelope -> envelope.targetId() == 3
+                && envelope.type() != RaftMessage.CLOCK_STAMP
+                && (envelope.type() != RaftMessage.APPEND || appends.add(envelope));
+        assertRestoredLeaderCommitsNothing(false);
+        long expectedIndex = getReplica(3).getLastIndex();
+        assertThat(appends).isNotEmpty();
+        assertThat(getReplica(3).getTerm()).isEqualTo(term);
+
+        appends.forEach(cluster.getNode(3)::deliverMessage);
+        assertThat(getReplica(3).getLastIndex()).isEqualTo(expectedIndex);
     }
 
     @Test
