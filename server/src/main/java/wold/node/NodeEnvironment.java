@@ -1,7 +1,7 @@
 package wold.node;
 
 import java.util.List;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.storage.environment.StorageEnvironment;

@@ -7,8 +7,8 @@ import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.node.NodeSettings;
+import wold.raft.log.CommitWitness;
 import wold.routing.Member;
-import wold.runtime.CommitWitness;
 import wold.runtime.Marker;
 import wold.storage.file.MarkerSeal;
 

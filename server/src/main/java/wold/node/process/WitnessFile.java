@@ -13,7 +13,7 @@ import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.node.StartupException;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 import wold.storage.file.Directories;
 
 /** Stores a node's {@link CommitWitness}, on a thread of its own so that no loop waits for that file system. */

@@ -12,7 +12,7 @@ import wold.node.Node;
 import wold.node.NodeEnvironment;
 import wold.node.NodeIdentity;
 import wold.node.NodeLoop;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.storage.environment.StorageEnvironment;

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
-import wold.runtime.CommitWitness;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.runtime.LoopStorage;

@@ -13,7 +13,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 
 class WitnessFileTest {
     @Test

@@ -18,7 +18,7 @@ import wold.raft.RaftSettings;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.TestCluster;
 import wold.raft.TestNode;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 import wold.runtime.DiskTrust;
 
 /** A quorum of the voters loses state at the same time. */

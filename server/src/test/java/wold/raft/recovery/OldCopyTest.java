@@ -11,7 +11,7 @@ import wold.raft.RaftSettings;
 import wold.raft.Replica;
 import wold.raft.TestCluster;
 import wold.raft.TestNode;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 import wold.runtime.DiskTrust;
 import wold.runtime.LoopStorage.Pressure;
 

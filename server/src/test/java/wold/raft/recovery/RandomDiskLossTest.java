@@ -11,7 +11,7 @@ import wold.raft.FakeStorage;
 import wold.raft.RaftSettings;
 import wold.raft.TestCluster;
 import wold.raft.TestNode;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 
 /**
  * Seeded schedules in which any number of nodes lose their disks and witnesses while the shard moves. The shard may stop,

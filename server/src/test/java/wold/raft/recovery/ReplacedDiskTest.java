@@ -12,7 +12,7 @@ import wold.raft.RaftSettings;
 import wold.raft.ReplicaStatus;
 import wold.raft.TestCluster;
 import wold.raft.TestNode;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 
 /** Node 2 runs on a spare machine, and then returns to its first machine, whose marker and witness match its old disk. */
 class ReplacedDiskTest {

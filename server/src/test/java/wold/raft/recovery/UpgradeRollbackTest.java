@@ -9,7 +9,7 @@ import wold.raft.RaftSettings;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.TestCluster;
 import wold.raft.TestNode;
-import wold.runtime.CommitWitness;
+import wold.raft.log.CommitWitness;
 
 /** A disk returns to a copy from before an upgrade without a rollback, so the witness of that upgrade still applies. */
 class UpgradeRollbackTest {

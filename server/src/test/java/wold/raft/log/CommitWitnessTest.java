@@ -1,4 +1,4 @@
-package wold.runtime;
+package wold.raft.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package wold.runtime;
+package wold.raft.log;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
