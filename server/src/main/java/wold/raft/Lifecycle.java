@@ -9,11 +9,12 @@ import wold.raft.log.GroupStorage;
 import wold.raft.log.GroupStorage.AppliedState;
 import wold.raft.log.HardState;
 import wold.raft.log.RaftLog;
+import wold.raft.recovery.DiskEvidence;
+import wold.raft.recovery.DiskEvidence.ReplicaClass;
 import wold.raft.recovery.Recovery;
 import wold.raft.recovery.ResetCheck;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
-import wold.runtime.DiskTrust;
 import wold.runtime.Generations;
 import wold.runtime.ShardStore;
 
@@ -41,13 +42,7 @@ public final class Lifecycle {
         HardState hardState = group.storage.getHardState();
         group.storage.discardReplayedParts();
         group.restoreTerm();
-        if (loop.diskTrust == DiskTrust.TRUSTED && !hardState.isIncomplete()) {
-            group.quorumPin.discardPin();
-            group.diskFence.claimEpoch();
-            group.storage.writeDiskIdentity(loop.storage.getDiskIdentity());
-        } else if (loop.diskTrust == DiskTrust.ROLLED_BACK && !hardState.isIncomplete()) {
-            group.storage.writeDiskIdentity(HardState.INCOMPLETE);
-        }
+        recordEvidence(new DiskEvidence.ProcessStart(loop.diskTrust));
         if (!hardState.isRemoved()) {
             loadState(() -> {});
             return;
@@ -60,6 +55,27 @@ public final class Lifecycle {
                 eraseStore();
             }
         });
+    }
+
+    /** Classifies the replica, and stores the result in its hard state. The caller starts any recovery. */
+    public ReplicaClass recordEvidence(DiskEvidence.Observation observation) {
+        long storedIdentity = group.storage.getHardState().diskIdentity();
+        long diskIdentity = loop.storage.getDiskIdentity();
+        ReplicaClass replicaClass =
+                DiskEvidence.classifyReplica(new DiskEvidence(storedIdentity, diskIdentity, observation));
+        if (replicaClass == ReplicaClass.TRUSTED) {
+            group.quorumPin.discardPin();
+            group.diskFence.claimEpoch();
+        }
+        long newIdentity = switch (replicaClass) {
+            case CURRENT, TRUSTED -> diskIdentity;
+            case UNPROVEN -> storedIdentity == diskIdentity ? HardState.UNPROVEN : storedIdentity;
+            case INCOMPLETE -> HardState.INCOMPLETE;
+        };
+        if (newIdentity != storedIdentity) {
+            group.storage.writeDiskIdentity(newIdentity);
+        }
+        return replicaClass;
     }
 
     /** Creates an empty, recovering replica in place of a removed one. */
@@ -88,9 +104,7 @@ public final class Lifecycle {
 
     /** Makes the replica recover as after a reboot, because the process may have been rolled back with its disk. */
     void distrustState() {
-        if (!group.storage.getHardState().isIncomplete()) {
-            group.storage.writeDiskIdentity(HardState.UNPROVEN);
-        }
+        recordEvidence(new DiskEvidence.ClockGap());
         if (!group.isRemoved()) {
             group.startRecovery();
         }
@@ -256,14 +270,11 @@ public final class Lifecycle {
         AppliedState state = row != null ? row : new AppliedState(0, 0, 0, loop.getInitialConfiguration(group.shard));
         RaftLog log = group.log;
         GroupStorage storage = group.storage;
-        CommitWitness.Position witnessed = loop.witness.getPosition(group.shard);
-        boolean endsBeforeWitness = log.hasPosition(state.term(), state.index())
-                ? log.compareEnd(witnessed.term(), witnessed.index()) < 0
-                : state.term() < witnessed.term() || state.index() < witnessed.index();
-        if (log.getBaseIndex() > state.index() || endsBeforeWitness) {
-            // Synced entries are lost, whatever the disk identity says.
-            storage.writeDiskIdentity(HardState.INCOMPLETE);
-        }
+        CommitWitness.Position end = log.hasPosition(state.term(), state.index())
+                ? new CommitWitness.Position(log.getLastTerm(), log.getLastIndex())
+                : new CommitWitness.Position(state.term(), state.index());
+        ReplicaClass replicaClass = recordEvidence(new DiskEvidence.LoadedState(
+                state.index(), log.getBaseIndex(), end, loop.witness.getPosition(group.shard)));
         if (!log.hasPosition(state.term(), state.index())) {
             log.reset(state.term(), state.index());
             storage.writeEntries(state.index(), state.index());
@@ -273,7 +284,7 @@ public final class Lifecycle {
         if (log.getLastTerm() > group.getTerm()) {
             group.enterTerm(log.getLastTerm(), HardState.UNKNOWN_VOTE);
         }
-        if (!group.isRecovering() && storage.getHardState().diskIdentity() != loop.storage.getDiskIdentity()) {
+        if (!group.isRecovering() && replicaClass != ReplicaClass.CURRENT) {
             group.startRecovery();
         }
     }

@@ -7,7 +7,6 @@ import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
 import wold.raft.log.DiskEpoch;
 import wold.raft.log.GroupStorage;
-import wold.raft.log.HardState;
 import wold.runtime.Generations;
 import wold.runtime.PeerStatus;
 
@@ -161,11 +160,8 @@ public final class DiskFence {
     }
 
     private void distrustDisk(DiskEpoch newerEpoch) {
-        // A disk that never finished its recovery, such as an unmounted volume's empty directory, acknowledged nothing.
-        boolean isIncomplete = storage.getHardState().isIncomplete()
-                || newerEpoch.recovered() > storage.getDiskEpoch(loop.nodeId).recovered();
         // This record comes first, so that a crash cannot leave the newer epoch on a replica that counts as current.
-        storage.writeDiskIdentity(isIncomplete ? HardState.INCOMPLETE : HardState.UNPROVEN);
+        group.lifecycle.recordEvidence(new DiskEvidence.LaterEpoch(storage.getDiskEpoch(loop.nodeId), newerEpoch));
         storage.raiseDiskEpoch(loop.nodeId, newerEpoch);
         group.startRecovery();
     }
