@@ -1,6 +1,7 @@
 # H5: a reboot or suspension during a site outage stops shards
 
-**Found by** a review of the guarantees, which state this limit. **Open**, because no case of the wait can end safely.
+**Found by** a review of the guarantees, which state this limit. **Fixed** by [pinned quorums](../pinned-quorums.md) after a shutdown, and from 30 s into the outage.
+The argument below overlooked that b can promise c in advance to commit nothing without it. It still holds for a fault before that promise.
 
 **Reproduced** in the simulator. Site a is cut off, and a machine of site b loses power or is suspended for 5 s. A transaction on its shards does not
 commit in the next 60 s. It commits once, when site a returns. A peer's clock jump was not simulated.

@@ -99,3 +99,14 @@ With the fault drawn by every eligible seed from 5,000,000:
 | Mutation `LEADER_ECHO_AFTER_SILENCE` | 300 | 139 | 4 | 22 | 22 |
 
 Seed 3,962,376 keeps its schedule up to the snapshot, which is postponed by 10 ms, and passes.
+
+## A restored leader's echo overtakes its append
+
+**Found by** the simulator, in one of 13,600 seeds. One loop of a restored leader sent an append. Another loop then detected the rollback, and echoed a new stamp. That echo
+reached the follower first and ended its refusal, so it inferred a commit that the others had replaced.
+
+**Fix.** Appends and stamps carry the number of detected rollbacks. After a silence, a follower refuses an append with a lower number than the echo's. That costs a byte in each.
+
+**Rejected.** Awaiting the echo on each loop. Nodes can have different numbers of loops, so one loop receives over several connections.
+
+**Test.** `MemorySnapshotTest.followerRefusesAnAppendThatTheRestoredLeadersEchoHasOvertaken` failed before.
