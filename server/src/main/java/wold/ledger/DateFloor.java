@@ -41,15 +41,24 @@ public final class DateFloor {
 
     /** Returns the floor that refuses every resend of the record with {@code origin}, or 0 if it has no date. */
     long computeRequiredSeconds(RecordOrigin origin) {
-        return limitSeconds == 0 || !origin.isKnown() || origin.isUnsigned()
-                ? 0
+        if (!origin.isKnown() || origin.isUnsigned()) {
+            return 0;
+        }
+        // Without a limit, the high bits of the date are unknown.
+        return limitSeconds == 0
+                ? Long.MAX_VALUE
                 : origin.getSignedSeconds(limitSeconds + MAX_DATE_LEAD_SECONDS) + windowSeconds;
     }
 
-    /** Returns false, and changes nothing, if {@code seconds} exceeds the limit. */
+    /** Returns the floor for the latest date that the limit permits. */
+    long getMaxRequiredSeconds() {
+        return limitSeconds + MAX_DATE_LEAD_SECONDS + windowSeconds;
+    }
+
+    /** Returns whether records that require {@code seconds} may be discarded. Before the first limit, their age alone decides. */
     boolean tryRaiseFloor(long seconds) {
         if (seconds > limitSeconds) {
-            return false;
+            return limitSeconds == 0;
         }
         floorSeconds = Math.max(floorSeconds, seconds);
         return true;

@@ -8,7 +8,9 @@ public final class LedgerPagePool {
     static final int PAGE_BYTES = 8192;
 
     /** The number of ledgers that hold a second index while they fill it. */
-    int rebuildCount;
+    int resizeCount;
+
+    final LoadedEntries loadedEntries = new LoadedEntries();
 
     private final LedgerMemory nodeMemory;
     private final IntFunction<MemorySegment> allocator;

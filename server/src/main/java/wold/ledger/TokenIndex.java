@@ -1,149 +1,165 @@
 package wold.ledger;
 
-import org.agrona.UnsafeApi;
-import wold.runtime.Invariants;
+import static wold.ledger.FingerprintTable.NOT_FOUND;
+import static wold.ledger.FingerprintTable.PAGE_SLOTS;
 
-/**
- * An off-heap linear-probing table from a token to the offset of its newest record. Nothing is ever deleted: a slot
- * that points below the queue's head is stale, and the ledger replaces the whole index when it is full.
- */
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the segments that may have a token. It batches insertions, and resizes its {@link FingerprintTable} in steps. */
 final class TokenIndex {
-    static final long NOT_FOUND = -1;
-    private static final int PAGE_SLOTS = LedgerPagePool.PAGE_BYTES / Integer.BYTES;
+    private static final double INITIAL_LOAD = 0.58;
+    /** While all records are in memory, the ledger is below its final size, so a sparser table saves resizes at no higher peak. */
+    private static final double FILLING_INITIAL_LOAD = 0.42;
 
-    private static final int PREFETCHED_RECORD_COUNT = 128;
+    private static final double RESIZE_LOAD = 0.78;
+    private static final double MAX_LOAD = 0.9;
+
+    /** Under a millisecond of work. A whole table would stall the loop for tens of them (journal/token-ledger.md). */
+    private static final int RESIZE_STEP_PAGES = 4;
+
+    private static final int MAX_PENDING_COUNT = 64;
+
+    /** Each flush makes one step, so the insertions during a resize take at most about a tenth of the new table. */
+    private static final int MAX_SHRINK_FACTOR = 8;
 
     private final LedgerPagePool pool;
-    private final WordQueue records;
-    private final long[] pageAddresses;
-    private final int slotCount;
-    private final long baseOffset;
-    /** A slot holds {@code offset - baseOffset} under this mask and hash bits above it; 0 is an empty slot. */
-    private final int offsetMask;
+    private final SegmentQueue segments;
+    /** Of records in the last segment. */
+    private final int[] pendingFingerprints = new int[MAX_PENDING_COUNT];
 
-    private int usedSlotCount;
-    /** The records before this offset are indexed. */
-    private long indexedOffset;
+    private int pendingCount;
+    private long recordCount;
+    private @Nullable FingerprintTable table;
+    /** Answers lookups until all its pages are copied to {@link #table}. */
+    private @Nullable FingerprintTable previousTable;
+
+    private int copiedPageCount;
     /** Keeps the compiler from removing the prefetching reads. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchSum;
 
-    /** Creates an empty index with room for the queue's {@code recordCount} records and about as many more. */
-    TokenIndex(LedgerPagePool pool, WordQueue records, long recordCount) {
-        long wordCount = records.getTail() - records.getHead();
-        if (wordCount >= Integer.MAX_VALUE / 2) {
-            throw Invariants.createViolation("one shard's ledger has wordCount=%d, above the index limit", wordCount);
-        }
+    TokenIndex(LedgerPagePool pool, SegmentQueue segments) {
         this.pool = pool;
-        this.records = records;
-        pageAddresses = new long[computePageCount(recordCount)];
-        for (int page = 0; page < pageAddresses.length; page++) {
-            pageAddresses[page] = pool.allocatePage();
-            UnsafeApi.setMemory(pageAddresses[page], LedgerPagePool.PAGE_BYTES, (byte) 0);
+        this.segments = segments;
+    }
+
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    /** Must precede the addition of a segment. */
+    void prepareSegment() {
+        flushTokens();
+        if (table != null) {
+            table.sweepBuckets();
         }
-        slotCount = pageAddresses.length * PAGE_SLOTS;
-        baseOffset = records.getHead() - 1;
-        offsetMask = (int) Math.min(Integer.MAX_VALUE, Long.highestOneBit(wordCount + PAGE_SLOTS) * 8 - 1);
-    }
-
-    /** Returns whether it is time to start its replacement, so that this is complete before the room runs out. */
-    boolean isNearlyFull() {
-        return usedSlotCount > slotCount * 0.65 || records.getTail() - baseOffset > offsetMask / 4 * 3L;
-    }
-
-    /** Returns whether a new index for {@code recordCount} records would take at most half of the pages. */
-    boolean isOversized(long recordCount) {
-        return pageAddresses.length >= 2 * computePageCount(recordCount);
-    }
-
-    private static int computePageCount(long recordCount) {
-        return (int) (recordCount * 3 / PAGE_SLOTS) + 1;
-    }
-
-    /** Returns whether all {@code recordCount} records of the queue can be indexed. */
-    boolean hasRoomForAll(long recordCount) {
-        long unindexedWordCount = records.getTail() - Math.max(indexedOffset, records.getHead());
-        long maxNewCount = Math.min(recordCount, unindexedWordCount / TokenLedger.HEADER_WORDS);
-        return usedSlotCount + maxNewCount < slotCount * 0.85 && records.getTail() - baseOffset <= offsetMask;
-    }
-
-    /** Indexes about {@code maxCount} further records, and returns whether none remains. */
-    boolean indexRecords(long maxCount) {
-        indexedOffset = Math.max(indexedOffset, records.getHead());
-        for (long count = 0; count < maxCount && indexedOffset < records.getTail(); count += PREFETCHED_RECORD_COUNT) {
-            long endOffset = indexedOffset;
-            for (int step = 0; step < PREFETCHED_RECORD_COUNT && endOffset < records.getTail(); step++) {
-                prefetchSum += readHomeSlot(records.getWord(endOffset + 1));
-                endOffset = TokenLedger.getNextOffset(records, endOffset);
-            }
-            for (; indexedOffset < endOffset; indexedOffset = TokenLedger.getNextOffset(records, indexedOffset)) {
-                indexRecord(indexedOffset);
-            }
+        if (previousTable != null) {
+            previousTable.sweepBuckets();
         }
-        return indexedOffset == records.getTail();
     }
 
-    long findOffset(long tokenHigh, long tokenLow) {
-        return readOffset(findSlotIndex(tokenHigh, tokenLow, getHomeIndex(tokenLow)));
+    /** Adds a record of the last segment. */
+    void addToken(long tokenLow) {
+        recordCount++;
+        pendingFingerprints[pendingCount++] = computeFingerprint(tokenLow);
+        if (pendingCount == MAX_PENDING_COUNT) {
+            flushTokens();
+        }
     }
 
-    private long readOffset(int index) {
-        int slot = UnsafeApi.getInt(getSlotAddress(index));
-        return slot == 0 ? NOT_FOUND : baseOffset + (slot & offsetMask);
+    void removeRecords(int count) {
+        recordCount -= count;
+        if (recordCount == 0) {
+            clearTables();
+        }
     }
 
-    /** Points the token of the record at {@code offset} to that record. */
-    private void indexRecord(long offset) {
-        long tokenLow = records.getWord(offset + 1);
-        long tokenHigh = records.getWord(offset);
-        int index = findSlotIndex(tokenHigh, tokenLow, getHomeIndex(tokenLow));
-        long address = getSlotAddress(index);
-        usedSlotCount++;
-        UnsafeApi.putInt(address, ((int) tokenLow & ~offsetMask) | (int) (offset - baseOffset));
+    /** Inserts the added tokens, whose cache misses then overlap, and continues a resize. */
+    void flushTokens() {
+        if (recordCount == 0) {
+            return;
+        }
+        resizeIfDue();
+        FingerprintTable target = Objects.requireNonNull(table);
+        for (int index = 0; index < pendingCount; index++) {
+            prefetchSum += target.prefetchBuckets(pendingFingerprints[index]);
+        }
+        for (int index = 0; index < pendingCount; index++) {
+            target.addEntry(pendingFingerprints[index], (int) (segments.getEndNumber() - 1));
+        }
+        pendingCount = 0;
+    }
+
+    /** See {@link FingerprintTable#findSegment}. */
+    long findSegment(long tokenLow, long endNumber) {
+        if (pendingCount > 0) {
+            flushTokens();
+        }
+        int fingerprint = computeFingerprint(tokenLow);
+        return Math.max(
+                table == null ? NOT_FOUND : table.findSegment(fingerprint, endNumber),
+                previousTable == null ? NOT_FOUND : previousTable.findSegment(fingerprint, endNumber));
     }
 
     int getPageCount() {
-        return pageAddresses.length;
+        return table == null ? 0 : table.getPageCount();
     }
 
-    int readHomeSlot(long tokenLow) {
-        return UnsafeApi.getInt(getSlotAddress(getHomeIndex(tokenLow)));
+    int prefetchBuckets(long tokenLow) {
+        int fingerprint = computeFingerprint(tokenLow);
+        return (table == null ? 0 : table.prefetchBuckets(fingerprint))
+                + (previousTable == null ? 0 : previousTable.prefetchBuckets(fingerprint));
     }
 
-    void close() {
-        for (long address : pageAddresses) {
-            pool.freePage(address);
+    void clearTables() {
+        closePreviousTable();
+        if (table != null) {
+            table.close();
+            table = null;
+        }
+        recordCount = 0;
+        pendingCount = 0;
+    }
+
+    private void resizeIfDue() {
+        double initialLoad =
+                segments.firstResidentNumber == segments.getFirstNumber() ? FILLING_INITIAL_LOAD : INITIAL_LOAD;
+        int pageCount = (int) (recordCount / (initialLoad * PAGE_SLOTS)) + 1;
+        if (table == null) {
+            table = new FingerprintTable(pool, segments, pageCount);
+        }
+        double slotCount = (double) table.getPageCount() * PAGE_SLOTS;
+        boolean isDue = recordCount > RESIZE_LOAD * slotCount || table.getPageCount() >= 2 * pageCount + 1;
+        // A loop's tables fill at the same time. They take turns, so that few hold the memory for two.
+        if (previousTable == null
+                && isDue
+                && (pool.resizeCount == 0
+                        || table.getPageCount() <= RESIZE_STEP_PAGES
+                        || recordCount > MAX_LOAD * slotCount)) {
+            previousTable = table;
+            table = new FingerprintTable(pool, segments, Math.max(pageCount, table.getPageCount() / MAX_SHRINK_FACTOR));
+            copiedPageCount = 0;
+            pool.resizeCount++;
+        }
+        for (int step = 0; step < RESIZE_STEP_PAGES && previousTable != null; step++) {
+            previousTable.copyPage(copiedPageCount++, table);
+            if (copiedPageCount == previousTable.getPageCount()) {
+                closePreviousTable();
+            }
         }
     }
 
-    private int getHomeIndex(long tokenLow) {
-        return (int) (((tokenLow >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
-    }
-
-    private long getSlotAddress(int index) {
-        return pageAddresses[index / PAGE_SLOTS] + (long) (index % PAGE_SLOTS) * Integer.BYTES;
-    }
-
-    /** Returns the index of the token's next live slot, or else of the empty slot that ends its probe sequence. */
-    private int findSlotIndex(long tokenHigh, long tokenLow, int startIndex) {
-        int index = startIndex;
-        while (true) {
-            int slot = UnsafeApi.getInt(getSlotAddress(index));
-            if (slot == 0) {
-                return index;
-            }
-            long offset = baseOffset + (slot & offsetMask);
-            if (((slot ^ (int) tokenLow) & ~offsetMask) == 0
-                    && offset >= records.getHead()
-                    && records.getWord(offset) == tokenHigh
-                    && records.getWord(offset + 1) == tokenLow) {
-                return index;
-            }
-            index = getNextIndex(index);
+    private void closePreviousTable() {
+        if (previousTable != null) {
+            previousTable.close();
+            previousTable = null;
+            pool.resizeCount--;
         }
     }
 
-    private int getNextIndex(int index) {
-        return index + 1 == slotCount ? 0 : index + 1;
+    private static int computeFingerprint(long tokenLow) {
+        int hash = Long.hashCode(tokenLow);
+        return hash == 0 ? 1 : hash;
     }
 }

@@ -1,5 +1,6 @@
 package wold.ledger;
 
+import java.nio.ByteBuffer;
 import org.agrona.UnsafeApi;
 
 /** An off-heap first-in, first-out sequence of 64-bit words, addressed by offsets that only increase. */
@@ -42,6 +43,12 @@ final class WordQueue {
             addPage();
         }
         UnsafeApi.putLong(getAddress(tail++), word);
+    }
+
+    void appendWords(ByteBuffer source) {
+        while (source.hasRemaining()) {
+            appendWord(source.getLong());
+        }
     }
 
     void removeBefore(long newHead) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,7 +28,7 @@ class TokenLedgerTest {
     private static final byte[] COMMITTED = new byte[0];
     private static final RecordOrigin UNSIGNED = RecordOrigin.createOrigin(RecordOrigin.UNSIGNED, 0);
 
-    /** Records are removed in order, so {@code removalMillis} also follows the retention of every earlier record. */
+    /** Records are removed in order, so {@code removalMillis} also follows the retention of every earlier record, and of its segment. */
     private record Expected(
             Digest payload, byte[] outcome, RecordOrigin origin, long retentionEndMillis, long removalMillis) {}
 
@@ -36,6 +37,7 @@ class TokenLedgerTest {
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private TokenLedger ledger = createLedger();
     private int deletionCount;
+    private int loadCount;
 
     @Test
     void keepsATokenForTheWholeRetentionAndThenForgetsIt() {
@@ -43,13 +45,13 @@ class TokenLedgerTest {
         ledger.advanceClock(1_001);
         ledger.addRecord(token, new Digest(3, 4), COMMITTED, UNSIGNED);
         ledger.advanceClock(1_000 + RETENTION_MILLIS);
-        assertThat(ledger.findEntry(token).payload()).isEqualTo(new Digest(3, 4));
+        assertThat(loadEntry(token).payload()).isEqualTo(new Digest(3, 4));
         ledger.advanceClock(1_250 + RETENTION_MILLIS);
-        assertThat(ledger.findEntry(token)).isNull();
+        assertThat(loadEntry(token)).isNull();
     }
 
     @ParameterizedTest
-    @CsvSource({"false,64,85000,86000", "true,72,171000,172000"})
+    @CsvSource({"false,72,85000,86500", "true,72,171000,172200"})
     void limitsTheBytesPerTokenAndFreesThemOnClose(
             boolean isSigned, int maxBytesPerToken, long minRecordCount, long maxRecordCount) {
         RecordOrigin origin = isSigned ? RecordOrigin.createOrigin(1_800_000_000, 0) : UNSIGNED;
@@ -62,6 +64,7 @@ class TokenLedgerTest {
             }
         }
         assertThat(ledger.getRecordCount()).isBetween(minRecordCount, maxRecordCount);
+        assertThat(pool.getUsedBytes()).as("70 bytes per unexpired record").isLessThan(70 * RETENTION_MILLIS / 7);
         ledger.close();
         assertThat(pool.getUsedBytes()).isZero();
     }
@@ -87,8 +90,7 @@ class TokenLedgerTest {
         ledger.indexNewRecords();
 
         assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(72L * laterRecordCount + 2 * LedgerPagePool.PAGE_BYTES);
-        assertThat(laterTokens)
-                .allMatch(token -> ledger.findEntry(token).payload().equals(token));
+        assertThat(laterTokens).allMatch(token -> loadEntry(token).payload().equals(token));
     }
 
     @Test
@@ -120,7 +122,10 @@ class TokenLedgerTest {
             random.nextBytes(outcome);
             RecordOrigin origin = drawOrigin(originRandom, signedProbability);
             long retentionEndMillis = ledger.getClockMillis() + (origin.isUnsigned() ? 1 : 2) * RETENTION_MILLIS;
-            removalMillis = Math.max(removalMillis, retentionEndMillis + 250);
+            removalMillis = ledger.getClockMillis()
+                    + (signedProbability == 0 ? 1 : 2) * RETENTION_MILLIS
+                    + RETENTION_MILLIS / 64
+                    + 250;
             var added = new Expected(createDigest(random), outcome, origin, retentionEndMillis, removalMillis);
             ledger.addRecord(token, added.payload, outcome, origin);
             tokens.add(token);
@@ -158,10 +163,10 @@ class TokenLedgerTest {
             ledger.addRecord(token, payloadByToken.get(token), COMMITTED, drawOrigin(originRandom, signedProbability));
             if (count % 100 == 0) {
                 ledger.indexNewRecords();
-                rebuildStepCount += pool.rebuildCount;
-                for (int age = 1; age < Math.min(count, 140_000); age += pool.rebuildCount > 0 ? 7 : 20_011) {
+                rebuildStepCount += pool.resizeCount;
+                for (int age = 1; age < Math.min(count, 140_000); age += pool.resizeCount > 0 ? 7 : 20_011) {
                     Digest probe = tokens.get(count - age);
-                    assertThat(ledger.findEntry(probe).payload()).isEqualTo(payloadByToken.get(probe));
+                    assertThat(loadEntry(probe).payload()).isEqualTo(payloadByToken.get(probe));
                 }
             }
         }
@@ -177,10 +182,10 @@ class TokenLedgerTest {
                     createDigest(random), createDigest(random), new byte[TokenLedger.MAX_INLINE_BYTES], UNSIGNED);
             if (count % 100 == 0) {
                 ledger.indexNewRecords();
-                rebuildStepCount += pool.rebuildCount;
+                rebuildStepCount += pool.resizeCount;
             }
         }
-        assertThat(rebuildStepCount).isBetween(1, 4);
+        assertThat(rebuildStepCount).isBetween(1, 20);
     }
 
     @ParameterizedTest
@@ -200,8 +205,8 @@ class TokenLedgerTest {
         restartLedger();
         for (int index = 0; index < origins.size(); index++) {
             var token = new Digest(1, index);
-            assertThat(ledger.findEntry(token).origin()).isEqualTo(origins.get(index));
-            assertThat(ledger.findEntry(token).expiryMillis()).isEqualTo(RETENTION_MILLIS);
+            assertThat(loadEntry(token).origin()).isEqualTo(origins.get(index));
+            assertThat(loadEntry(token).expiryMillis()).isEqualTo(RETENTION_MILLIS);
             assertThat(readOutcome(token)).isEqualTo(outcome);
         }
         ledger.advanceClock(2 * RETENTION_MILLIS);
@@ -230,8 +235,91 @@ class TokenLedgerTest {
 
     private void assertVersions(List<Digest> tokens, int newestVersion) {
         for (Digest token : tokens) {
-            assertThat(ledger.findEntry(token).payload().low()).isEqualTo(newestVersion);
+            assertThat(loadEntry(token).payload().low()).isEqualTo(newestVersion);
         }
+    }
+
+    @Test
+    void readsAnExpiredRecordOnlyIfItsFingerprintMatches() {
+        Random random = new Random(1);
+        List<Digest> tokens =
+                Stream.generate(() -> createDigest(random)).limit(50_000).toList();
+        tokens.forEach(token -> ledger.addRecord(token, token, COMMITTED, RecordOrigin.createOrigin(1, 0)));
+        ledger.advanceClock(RETENTION_MILLIS);
+        assertThat(pool.getUsedBytes()).isLessThan(16L * tokens.size());
+        restartLedger();
+        assertThat(pool.getUsedBytes()).isLessThan(11L * tokens.size());
+
+        assertThat(Stream.generate(() -> createDigest(random)).limit(1_000))
+                .allMatch(token -> loadEntry(token) == null);
+        assertThat(loadCount).isZero();
+        for (Digest token : tokens.subList(0, 2_000)) {
+            assertThat(loadEntry(token).payload()).isEqualTo(token);
+            assertThat(loadEntry(new Digest(~token.high(), token.low()))).isNull();
+        }
+        assertThat(loadCount).isEqualTo(4_000);
+    }
+
+    @Test
+    void findsEachOfManyTokensWithOneFingerprint() {
+        for (int index = 0; index < 100; index++) {
+            ledger.advanceClock(index * 10_000L);
+            ledger.addRecord(new Digest(index, 0), new Digest(0, index), COMMITTED, RecordOrigin.createOrigin(1, 0));
+        }
+        for (int index = 0; index < 100; index++) {
+            assertThat(loadEntry(new Digest(index, 0)).payload().low()).isEqualTo(index);
+        }
+    }
+
+    @Test
+    void findsRecordsAndNoDiscardedOnesAfterSegmentNumbersWrapAround() {
+        Random random = new Random(1);
+        List<Digest> tokens = new ArrayList<>();
+        for (int segment = 0; segment < 140_000; segment++) {
+            ledger.advanceClock(segment * 10_000L);
+            // Later records never overwrite most slots of the first segment.
+            for (int count = segment == 0 ? 600 : 1; count > 0; count--) {
+                tokens.add(createDigest(random));
+                ledger.addRecord(tokens.getLast(), tokens.getLast(), COMMITTED, RecordOrigin.createOrigin(1, 0));
+            }
+            assertThat(ledger.findEntry(tokens.get(tokens.size() - 50)).payload())
+                    .isEqualTo(tokens.get(tokens.size() - 50));
+            if (segment > 200) {
+                assertThat(ledger.findEntry(tokens.get(segment % 600))).isNull();
+            }
+        }
+    }
+
+    @Test
+    void discardsARecordOnlyWithAFloorAboveItsResendsAcrossRestarts() {
+        long signedSeconds = 1_800_000_000;
+        ledger.setDateLimitSeconds(signedSeconds - 300);
+        ledger.addRecord(new Digest(1, 2), new Digest(3, 4), COMMITTED, RecordOrigin.createOrigin(signedSeconds, 0));
+        ledger.advanceClock(3 * RETENTION_MILLIS);
+        ledger.saveChunks();
+        restartLedger();
+        ledger.setDateLimitSeconds(signedSeconds + 599);
+        assertThat(loadEntry(new Digest(1, 2))).isNotNull();
+        ledger.setDateLimitSeconds(ledger.getAwaitedLimitSeconds());
+        ledger.saveChunks();
+        restartLedger();
+        assertThat(ledger.getRecordCount()).isZero();
+        assertThat(ledger.getDateFloor().getFloorSeconds()).isEqualTo(signedSeconds + 600);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void indexesABurstThatArrivesWhileTheIndexShrinks() {
+        Random random = new Random(1);
+        List<Digest> tokens =
+                Stream.generate(() -> createDigest(random)).limit(220_000).toList();
+        for (int index = 0; index < tokens.size(); index++) {
+            // One record outlasts the first burst.
+            ledger.advanceClock(Math.clamp(index - 200_000, 0, 2) * RETENTION_MILLIS / 2);
+            ledger.addRecord(tokens.get(index), tokens.get(index), COMMITTED, UNSIGNED);
+        }
+        assertThat(tokens.subList(200_001, tokens.size()))
+                .allMatch(token -> loadEntry(token).payload().equals(token));
     }
 
     @Test
@@ -240,17 +328,17 @@ class TokenLedgerTest {
         for (int count = 0; count < 100; count++) {
             ledger.addRecord(createDigest(random), createDigest(random), new byte[100_000], UNSIGNED);
         }
-        assertThat(pool.getUsedBytes()).isEqualTo(LedgerPagePool.PAGE_BYTES);
+        assertThat(pool.getUsedBytes()).as("records and index").isEqualTo(2 * LedgerPagePool.PAGE_BYTES);
         assertThat(pool.getSpilledBytes()).isEqualTo(10_000_000);
     }
 
     private void assertEntry(Digest token, Expected expected) {
         if (ledger.getClockMillis() < expected.retentionEndMillis) {
-            assertThat(ledger.findEntry(token).payload()).isEqualTo(expected.payload);
-            assertThat(ledger.findEntry(token).origin()).isEqualTo(expected.origin);
+            assertThat(loadEntry(token).payload()).isEqualTo(expected.payload);
+            assertThat(loadEntry(token).origin()).isEqualTo(expected.origin);
             assertThat(readOutcome(token)).isEqualTo(expected.outcome);
         } else if (ledger.getClockMillis() >= expected.removalMillis) {
-            assertThat(ledger.findEntry(token)).isNull();
+            assertThat(loadEntry(token)).isNull();
         }
     }
 
@@ -264,10 +352,17 @@ class TokenLedgerTest {
                         .withEpoch(random.nextInt(100));
     }
 
+    private LedgerEntry loadEntry(Digest token) {
+        while (LedgerEntry.needsLoad(ledger.findEntry(token))) {
+            ledger.loadEntry(token, () -> loadCount++);
+        }
+        return ledger.findEntry(token);
+    }
+
     private byte[] readOutcome(Digest token) {
-        byte[][] outcome = {ledger.findEntry(token).outcome()};
+        byte[][] outcome = {loadEntry(token).outcome()};
         if (outcome[0] == null) {
-            ledger.readSpilledOutcome(token, spilled -> outcome[0] = spilled);
+            ledger.readSpilledOutcome(loadEntry(token), spilled -> outcome[0] = spilled);
         }
         return outcome[0];
     }
@@ -282,7 +377,7 @@ class TokenLedgerTest {
         assertThat(ledger.getRecordCount()).isEqualTo(recordCount);
     }
 
-    /** The store has the two methods that a ledger uses, and returns one row per scan. */
+    /** The store has the two methods that a ledger uses, and returns one row per scan that has a byte limit. */
     @SuppressWarnings("unchecked")
     private TokenLedger createLedger() {
         var store = (ShardStore) Proxy.newProxyInstance(
@@ -295,9 +390,11 @@ class TokenLedgerTest {
                         return null;
                     }
                     var range = (KeyRange) arguments[0];
-                    var entry = rows.subMap(range.start(), range.end()).firstEntry();
                     ((Consumer<List<Row>>) arguments[4])
-                            .accept(entry == null ? List.of() : List.of(new Row(entry.getKey(), entry.getValue())));
+                            .accept(rows.subMap(range.start(), range.end()).entrySet().stream()
+                                    .limit(arguments[3].equals(Integer.MAX_VALUE) ? (int) arguments[2] : 1)
+                                    .map(entry -> new Row(entry.getKey(), entry.getValue()))
+                                    .toList());
                     return null;
                 });
         return new TokenLedger(pool, store, RETENTION_MILLIS);

@@ -49,6 +49,11 @@ public final class TokenRequests {
             return;
         }
         LedgerEntry entry = tokens.findEntry(leader, submit.token());
+        if (LedgerEntry.needsLoad(entry)) {
+            tokens.loadEntry(leader, caller, submit.token(), () -> resumeSubmit(leader, caller, submit));
+            return;
+        }
+
         if (entry == null) {
             startAttempt(leader, caller, submit, null);
             return;
@@ -84,8 +89,20 @@ public final class TokenRequests {
     }
 
     public void handleDescribe(ShardLeader leader, Caller caller, Request.Describe describe) {
-        if (!answerIfKnown(leader, caller, describe.token(), describe.resendContext())) {
+        Digest token = describe.token();
+        Attempt attempt = coordinator.findAttempt(leader, token);
+        if (attempt != null && !attempt.isAbandoned()) {
+            joinAttempt(attempt, caller, describe.resendContext(), List.of());
+            return;
+        }
+        LedgerEntry entry = tokens.findEntry(leader, token);
+        if (LedgerEntry.needsLoad(entry)) {
+            tokens.loadEntry(leader, caller, token, () -> handleDescribe(leader, caller, describe));
+        } else if (entry == null || decodeInlineOutcome(entry) instanceof Outcome.Abandoned) {
             leader.replyAfterConfirmation(caller, new Result.Absent());
+        } else {
+            tokens.replayEntry(
+                    leader, caller, token, entry, describe.resendContext(), List.of(), UnaryOperator.identity());
         }
     }
 
@@ -103,6 +120,10 @@ public final class TokenRequests {
             return;
         }
         LedgerEntry entry = tokens.findEntry(leader, token);
+        if (LedgerEntry.needsLoad(entry)) {
+            tokens.loadEntry(leader, caller, token, () -> handleRevoke(leader, caller, revoke));
+            return;
+        }
         Outcome outcome = entry == null ? null : decodeInlineOutcome(entry);
         if (entry == null || outcome instanceof Outcome.Abandoned) {
             recordCancellation(leader, caller, token, TailTokens.NO_PAYLOAD, new Result.Revoked(), context);
@@ -123,7 +144,7 @@ public final class TokenRequests {
             leader.sendReply(caller, new Result.Refused(refusal));
             return;
         }
-        tokens.readSpilledResult(leader, caller, token, entry, result -> {
+        tokens.readSpilledResult(leader, caller, entry, result -> {
             if (leader.isServing() && entry.equals(tokens.findEntry(leader, token))) {
                 recordCancellation(leader, caller, token, entry.payload(), result, context);
             } else {
@@ -173,21 +194,6 @@ public final class TokenRequests {
     /** Returns null for a spilled outcome, which is final and no revocation. */
     private static @Nullable Outcome decodeInlineOutcome(LedgerEntry entry) {
         return entry.outcome() == null ? null : Outcome.decode(entry.outcome());
-    }
-
-    /** Returns false if the token has neither an outcome nor a running attempt. */
-    private boolean answerIfKnown(ShardLeader leader, Caller caller, Digest token, ResendContext context) {
-        Attempt attempt = coordinator.findAttempt(leader, token);
-        if (attempt != null && !attempt.isAbandoned()) {
-            joinAttempt(attempt, caller, context, List.of());
-            return true;
-        }
-        LedgerEntry entry = tokens.findEntry(leader, token);
-        if (entry != null && !(decodeInlineOutcome(entry) instanceof Outcome.Abandoned)) {
-            tokens.replayEntry(leader, caller, token, entry, context, List.of(), UnaryOperator.identity());
-            return true;
-        }
-        return false;
     }
 
     private void startAttempt(

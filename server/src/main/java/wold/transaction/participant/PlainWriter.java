@@ -73,15 +73,26 @@ public final class PlainWriter {
             WriteId.Legacy legacy = id.legacy();
             var legacyId = new WriteId(legacy.digest(), id.firstAttemptNonce(), id.receiptNonce());
             Digest legacyPayload = computePayload(operation, legacy.tableId());
-            if (hasEntry(leader, legacyId, legacyPayload)) {
-                id = legacyId;
-                payload = legacyPayload;
+            for (Digest key : legacyId.listLedgerKeys(legacyPayload)) {
+                LedgerEntry entry = tokens.findEntry(leader, key);
+                if (LedgerEntry.needsLoad(entry)) {
+                    tokens.loadEntry(leader, caller, key, () -> resumeWrite(leader, caller, write));
+                    return;
+                }
+                if (entry != null && legacyId.matchesEntry(legacyPayload, entry.payload())) {
+                    id = legacyId;
+                    payload = legacyPayload;
+                }
             }
         }
         Digest freeKey = null;
         if (id != null) {
             for (Digest key : id.listLedgerKeys(payload).reversed()) {
                 LedgerEntry entry = tokens.findEntry(leader, key);
+                if (LedgerEntry.needsLoad(entry)) {
+                    tokens.loadEntry(leader, caller, key, () -> resumeWrite(leader, caller, write));
+                    return;
+                }
                 if (entry == null) {
                     freeKey = key;
                 } else if (id.matchesEntry(payload, entry.payload())) {
@@ -89,6 +100,10 @@ public final class PlainWriter {
                     if (id.isOvertakenBy(payload, entry.payload())) {
                         Digest claimKey = WriteId.getClaimKey(key, payload);
                         LedgerEntry claim = tokens.findEntry(leader, claimKey);
+                        if (LedgerEntry.needsLoad(claim)) {
+                            tokens.loadEntry(leader, caller, claimKey, () -> resumeWrite(leader, caller, write));
+                            return;
+                        }
                         if (claim == null) {
                             claimRetry(leader, caller, write, claimKey, id.addNonce(payload));
                             return;
@@ -315,12 +330,6 @@ public final class PlainWriter {
         return WritePrograms.returnsOldItem(program)
                 ? new Result.Written(attributes, null, writeUnits)
                 : new Result.Written(null, attributes, writeUnits);
-    }
-
-    private boolean hasEntry(ShardLeader leader, WriteId id, Digest payload) {
-        return id.listLedgerKeys(payload).stream()
-                .map(key -> tokens.findEntry(leader, key))
-                .anyMatch(entry -> entry != null && id.matchesEntry(payload, entry.payload()));
     }
 
     /** {@code tableId} replaces that of the key, which differs between the tables of one name. */

@@ -50,7 +50,7 @@ public final class TailTokens {
         retentionMillis = services.settings.tokenRetentionMillis();
     }
 
-    /** Returns the newest entry of {@code token}. Only that of a node's own request ends with its expiry. */
+    /** Returns the newest entry of {@code token}, which may need {@link #loadEntry}. Only that of a node's own request ends with its expiry. */
     public @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token) {
         UnappliedRecord unapplied = findUnapplied(leader, token);
         LedgerEntry entry = unapplied != null ? unapplied.entry : leader.ledger.findEntry(token);
@@ -81,7 +81,7 @@ public final class TailTokens {
                 true);
         var key = new ShardToken(leader.shard, token);
         var unapplied = new UnappliedRecord(
-                leader, index, new LedgerEntry(payload, outcome, outcome.length, origin, Long.MAX_VALUE));
+                leader, index, new LedgerEntry(payload, outcome, outcome.length, origin, Long.MAX_VALUE, -1));
         unappliedByToken.put(key, unapplied);
         timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> {
             boolean finished = !leader.isServing() || leader.isApplied(index);
@@ -141,26 +141,48 @@ public final class TailTokens {
                     token,
                     refusal == null ? createReply.apply(decodeResult(entry.outcome())) : new Result.Refused(refusal));
         } else {
-            readSpilledResult(
-                    leader, caller, token, entry, result -> leader.sendReply(caller, createReply.apply(result)));
+            readSpilledResult(leader, caller, entry, result -> leader.sendReply(caller, createReply.apply(result)));
         }
     }
 
     /** Reads the outcome that {@code entry} omits, or sends a refusal to {@code caller}. */
-    public void readSpilledResult(
-            ShardLeader leader, Caller caller, Digest token, LedgerEntry entry, Consumer<Result> onRead) {
-        Refusal refusal = policy.checkOutcomeRead(loadingBytes);
-        if (refusal != null) {
-            leader.sendReply(caller, new Result.Refused(refusal));
-        } else if (loadingBytesByCaller.putIfAbsent(caller, entry.outcomeLength()) == null) {
-            loadingBytes += entry.outcomeLength();
-            // A store that installs a snapshot drops its callbacks.
-            timers.scheduleTask(LOAD_TIMEOUT_MILLIS, () -> finishLoad(caller));
-            leader.ledger.readSpilledOutcome(token, outcome -> {
+    public void readSpilledResult(ShardLeader leader, Caller caller, LedgerEntry entry, Consumer<Result> onRead) {
+        if (tryStartLoad(leader, caller, entry.outcomeLength())) {
+            leader.ledger.readSpilledOutcome(entry, outcome -> {
                 finishLoad(caller);
                 onRead.accept(decodeResult(outcome));
             });
         }
+    }
+
+    /** Loads the entry of {@code token} and runs {@code resume}, which must handle the request again, or answers {@code caller}. */
+    public void loadEntry(ShardLeader leader, Caller caller, Digest token, Runnable resume) {
+        if (tryStartLoad(leader, caller, TokenLedger.ENTRY_LOAD_BYTES)) {
+            leader.ledger.loadEntry(token, () -> {
+                finishLoad(caller);
+                if (!leader.isServing()) {
+                    leader.requestRetry(caller, false);
+                } else if (!leader.refuseOldMap(caller)) {
+                    resume.run();
+                }
+            });
+        }
+    }
+
+    /** Returns false if the load was refused, or if a copy of the request is waiting for its own. */
+    private boolean tryStartLoad(ShardLeader leader, Caller caller, int byteCount) {
+        Refusal refusal = policy.checkOutcomeRead(loadingBytes);
+        if (refusal != null) {
+            leader.sendReply(caller, new Result.Refused(refusal));
+            return false;
+        }
+        if (loadingBytesByCaller.putIfAbsent(caller, byteCount) != null) {
+            return false;
+        }
+        loadingBytes += byteCount;
+        // A store that installs a snapshot drops its callbacks.
+        timers.scheduleTask(LOAD_TIMEOUT_MILLIS, () -> finishLoad(caller));
+        return true;
     }
 
     private void finishLoad(Caller caller) {

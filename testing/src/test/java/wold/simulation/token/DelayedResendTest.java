@@ -181,7 +181,7 @@ class DelayedResendTest {
 
         sendWrites(1_400, 1_400);
         assertWriteCounts(2);
-        sendWrites(2_700, 2_700);
+        sendWrites(2_900, 2_900);
         assertWriteCounts(3);
     }
 
