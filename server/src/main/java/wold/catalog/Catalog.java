@@ -4,13 +4,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
+import wold.metadata.TablePublication;
+import wold.metadata.TableUpdate;
 
 /** Tables and access keys as one loop sees them. Getters read the node's cache; callbacks run later on the loop. */
 public interface Catalog {
@@ -59,11 +60,15 @@ public interface Catalog {
         createTable(definition, _ -> {}, callback);
     }
 
-    /** {@code onEvaluated} may run several times. After OK, its last argument is the table that was created. */
-    void createTable(TableDefinition definition, Consumer<TableDefinition> onEvaluated, Consumer<MapStatus> callback);
+    /** {@code onCreated} gets the new table before {@code callback} gets OK. */
+    void createTable(TableDefinition definition, Consumer<TableDefinition> onCreated, Consumer<MapStatus> callback);
 
-    /** Replaces the table's definition with the result of {@code change}, which may run several times. */
-    void updateTable(TableDefinition table, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback);
+    /** {@code onUpdated} gets the table as of this update, which the cache may have passed, before {@code callback} gets OK. */
+    void updateTable(
+            TableDefinition table,
+            TableUpdate update,
+            Consumer<TableDefinition> onUpdated,
+            Consumer<MapStatus> callback);
 
     /** Deletes the table, and no other of its name. Its name stays taken until every shard rejects its id. Only a staging table loses its rows at once. */
     void deleteTable(TableDefinition table, Consumer<MapStatus> callback);

@@ -7,29 +7,25 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import wold.item.RestorePoint;
 import wold.item.TableDefinition;
-import wold.item.TableDefinition.State;
 import wold.item.TableHistory;
 import wold.metadata.AccessKey;
-import wold.metadata.ClusterMap;
 import wold.metadata.CoalescingQueue;
 import wold.metadata.ControlContext;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapCache;
-import wold.metadata.MapChange;
-import wold.metadata.MapChange.Outcome;
+import wold.metadata.MapCommand;
+import wold.metadata.MapResult;
 import wold.metadata.MapStatus;
 import wold.metadata.MetadataClient;
 import wold.metadata.Requester;
+import wold.metadata.TablePublication;
+import wold.metadata.TableUpdate;
 import wold.transaction.client.Database;
 
 /** The catalog as changes of the cluster map. */
 public final class MapCatalog implements Catalog {
-    /** No table or key is added beyond this map size, so that nodes can still be added. */
-    private static final int MAX_MAP_BYTES = 256 << 10;
 
     /** Exceeds the lag of a running node's arrival stamps: their interval, and the delay of cluster time between sites. */
     private static final long ACTIVATION_DELAY_MILLIS = 400;
@@ -149,70 +145,45 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public void recordCall(Consumer<MapStatus> callback) {
-        metadata.updateMap(requester, Outcome::accept, callback);
+        sendCommand(new MapCommand.RecordCall(), callback);
     }
 
     @Override
     public void createTable(
-            TableDefinition definition, Consumer<TableDefinition> onEvaluated, Consumer<MapStatus> callback) {
-        activateTables(
-                map -> {
-                    if (map.tables().containsKey(definition.name())) {
-                        // Many clients create their tables at each start, and a delayed creation destroys nothing.
-                        return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
-                    }
-                    TableDefinition table = stampActivation(
-                            map, definition.withState(map.nextTableId(), State.ACTIVE), RestorePoint.NONE);
-                    onEvaluated.accept(table);
-                    return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(table));
-                },
-                callback);
+            TableDefinition definition, Consumer<TableDefinition> onCreated, Consumer<MapStatus> callback) {
+        activateTables(new MapCommand.CreateTable(definition), result -> reportResult(result, onCreated, callback));
     }
 
     @Override
     public void updateTable(
-            TableDefinition target, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
-        metadata.updateMap(
+            TableDefinition table,
+            TableUpdate update,
+            Consumer<TableDefinition> onUpdated,
+            Consumer<MapStatus> callback) {
+        metadata.sendCommand(
                 requester,
-                map -> {
-                    TableDefinition table = map.tables().get(target.name());
-                    if (table == null || !table.computeUuid().equals(target.computeUuid()) || !table.isActive()) {
-                        return new Outcome(map, MapStatus.NOT_FOUND);
-                    }
-                    TableDefinition changed = change.apply(table);
-
-                    // A full map must still allow clearing the protection, and removing tags.
-                    return (table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null)
-                                    || changed.options().sumTagBytes()
-                                            > table.options().sumTagBytes()
-                            ? Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(changed))
-                            : Outcome.accept(map.withTable(changed));
-                },
-                callback);
+                new MapCommand.UpdateTable(table.name(), table.computeUuid(), update),
+                result -> reportResult(result, onUpdated, callback));
     }
 
     @Override
-    public void deleteTable(TableDefinition target, Consumer<MapStatus> callback) {
-        metadata.updateMap(
-                requester, map -> markDeleting(map, target), status -> finishTransition(status, target, callback));
+    public void deleteTable(TableDefinition table, Consumer<MapStatus> callback) {
+        sendCommand(
+                new MapCommand.DeleteTable(table.name(), table.computeUuid()),
+                status -> finishTransition(status, table, callback));
     }
 
     @Override
     public void undeleteTable(String name, UUID tableId, Consumer<MapStatus> callback) {
         activateTables(
-                map -> markUndeleting(map, name, tableId),
-                status -> finishTransition(status, getTable(name), callback));
+                new MapCommand.UndeleteTable(name, tableId),
+                result -> finishTransition(result.status(), getTable(name), callback));
     }
 
     @Override
     public void purgeTable(String name, UUID tableId, Consumer<MapStatus> callback) {
-        metadata.updateMap(
-                requester,
-                map -> map.deletedTables()
-                        .findEntry(name, tableId)
-                        .map(entry -> Outcome.accept(
-                                map.withDeletedTables(map.deletedTables().withoutRetention(entry::equals))))
-                        .orElse(new Outcome(map, MapStatus.NOT_FOUND)),
+        sendCommand(
+                new MapCommand.PurgeTable(name, tableId),
                 status -> finishTransition(
                         status,
                         getDeletedTables()
@@ -220,6 +191,33 @@ public final class MapCatalog implements Catalog {
                                 .map(DeletedTables.Entry::table)
                                 .orElse(null),
                         callback));
+    }
+
+    @Override
+    public void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback) {
+        activateTables(new MapCommand.PublishTables(publications), result -> callback.accept(result.status()));
+    }
+
+    @Override
+    public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
+        sendCommand(new MapCommand.AddAccessKey(accessKey), callback);
+    }
+
+    @Override
+    public void revokeAccessKey(String id, Consumer<MapStatus> callback) {
+        sendCommand(new MapCommand.RevokeAccessKey(id), callback);
+    }
+
+    private void sendCommand(MapCommand command, Consumer<MapStatus> callback) {
+        metadata.sendCommand(requester, command, result -> callback.accept(result.status()));
+    }
+
+    private static void reportResult(
+            MapResult result, Consumer<TableDefinition> onTable, Consumer<MapStatus> callback) {
+        if (result.table() != null) {
+            onTable.accept(result.table());
+        }
+        callback.accept(result.status());
     }
 
     /** {@code table} is null if another node has finished the transition. */
@@ -231,52 +229,19 @@ public final class MapCatalog implements Catalog {
         }
     }
 
-    private Outcome markUndeleting(ClusterMap map, String name, UUID tableId) {
-        TableDefinition current = map.tables().get(name);
-        if (current != null && current.state() != State.DELETING && current.isUndeletionOf(tableId)) {
-            return Outcome.accept(map);
-        }
-        TableDefinition table = map.deletedTables()
-                .findEntry(name, tableId)
-                .filter(DeletedTables.Entry::isRetained)
-                .map(DeletedTables.Entry::table)
-                .orElse(null);
-        if (table == null || current != null) {
-            return new Outcome(map, table == null ? MapStatus.NOT_FOUND : MapStatus.ALREADY_EXISTS);
-        }
-        TableDefinition undeleted = stampActivation(
-                map,
-                table.withState(table.id(), State.UNDELETING)
-                        .withHistory(table.history().withUndeletion()),
-                table.history().restorePoint());
-        return Outcome.acceptIfSmallerThan(
-                MAX_MAP_BYTES,
-                map,
-                map.withTable(undeleted).withDeletedTables(map.deletedTables().withoutTable(table.id())));
-    }
-
-    @Override
-    public void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback) {
-        activateTables(map -> renameTables(map, publications), callback);
-    }
-
     /** A request whose stamp or date does not follow a table's activation cannot change it, so the answer waits until both have advanced. */
-    private void activateTables(MapChange change, Consumer<MapStatus> callback) {
-        long[] activationMillis = {0};
-        metadata.updateMap(
-                requester,
-                map -> {
-                    activationMillis[0] = database.getClusterMillis();
-                    return change.applyTo(map);
-                },
-                status -> {
-                    if (requester != null && status == MapStatus.OK) {
-                        awaitLaterRequestTime(
-                                activationMillis[0], requester.signedSeconds(), () -> callback.accept(status));
-                    } else {
-                        callback.accept(status);
-                    }
-                });
+    private void activateTables(MapCommand command, Consumer<MapResult> callback) {
+        long startMillis = database.getClusterMillis();
+        metadata.sendCommand(requester, command, result -> {
+            if (requester != null && result.status() == MapStatus.OK) {
+                awaitLaterRequestTime(
+                        Math.max(startMillis, result.clusterMillis() + CatalogChanges.ACTIVATION_LEAD_MILLIS),
+                        requester.signedSeconds(),
+                        () -> callback.accept(result));
+            } else {
+                callback.accept(result);
+            }
+        });
     }
 
     /** The wall clock only shortens the wait, for clients with a timeout of 1 s. If it is ahead of the client's, a change needs a retry. */
@@ -287,78 +252,13 @@ public final class MapCatalog implements Catalog {
                 SECONDS.toMillis(signedSeconds + 1) - context.loop().clock().getWallMillis());
         long delayMillis = Math.max(ACTIVATION_DELAY_MILLIS - ageMillis, dateDelayMillis);
         if (delayMillis > 0) {
+            // After a suspension, this node's cluster time can lag the leader's by any amount, until it jumps.
             context.timers()
-                    .scheduleTask(delayMillis, () -> awaitLaterRequestTime(activationMillis, signedSeconds, task));
+                    .scheduleTask(
+                            Math.min(delayMillis, ACTIVATION_DELAY_MILLIS),
+                            () -> awaitLaterRequestTime(activationMillis, signedSeconds, task));
         } else {
             task.run();
         }
-    }
-
-    private TableDefinition stampActivation(ClusterMap map, TableDefinition table, RestorePoint restorePoint) {
-        return table.withHistory(table.history()
-                .withLegacyTableId(map.tableDeletions().findLegacyTableId(table.name()))
-                .withActivation(
-                        database.getClusterMillis(), requester == null ? 0 : requester.signedSeconds(), restorePoint));
-    }
-
-    private Outcome renameTables(ClusterMap map, List<TablePublication> publications) {
-        ClusterMap changed = map;
-        for (TablePublication publication : publications) {
-            TableDefinition table = map.tables().get(publication.stagingName());
-            if (table == null || !table.isActive() || !publication.matchesTable(table)) {
-                return new Outcome(map, MapStatus.NOT_FOUND);
-            }
-            if (changed.tables().containsKey(publication.name())) {
-                return new Outcome(map, MapStatus.ALREADY_EXISTS);
-            }
-
-            RestorePoint restorePoint = map.tableDeletions()
-                    .createPointForRestoredTable(publication.name(), publication.sourceTableId(), publication.epoch());
-            changed = changed.withoutTable(table.name())
-                    .withTable(stampActivation(map, publication.applyTo(table), restorePoint));
-        }
-        return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
-    }
-
-    @Override
-    public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
-        metadata.updateMap(
-                requester,
-                // A node compares the first key's secret with its configuration at each start.
-                map -> map.accessKeys().containsKey(accessKey.id())
-                                || cache.getBootstrapMap().accessKeys().containsKey(accessKey.id())
-                        ? new Outcome(map, MapStatus.ALREADY_EXISTS)
-                        : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withAccessKey(accessKey)),
-                callback);
-    }
-
-    @Override
-    public void revokeAccessKey(String id, Consumer<MapStatus> callback) {
-        metadata.updateMap(
-                requester,
-                map -> {
-                    if (!map.accessKeys().containsKey(id)) {
-                        return new Outcome(map, MapStatus.NOT_FOUND);
-                    }
-                    ClusterMap changed = map.withoutAccessKey(id);
-                    return changed.accessKeys().values().stream().anyMatch(AccessKey::adminRights)
-                            ? Outcome.accept(changed)
-                            : new Outcome(map, MapStatus.PROTECTED);
-                },
-                callback);
-    }
-
-    private static Outcome markDeleting(ClusterMap map, TableDefinition target) {
-        TableDefinition table = map.tables().get(target.name());
-        if (table == null || !table.computeUuid().equals(target.computeUuid())) {
-            return new Outcome(map, MapStatus.NOT_FOUND);
-        }
-        return table.deletionProtected()
-                ? new Outcome(map, MapStatus.PROTECTED)
-                : Outcome.accept(map.withTable(table.withState(
-                        table.id(),
-                        table.state() == State.PURGING || TableDefinition.isStagingName(table.name())
-                                ? State.PURGING
-                                : State.DELETING)));
     }
 }

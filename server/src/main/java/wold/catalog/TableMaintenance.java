@@ -8,23 +8,23 @@ import wold.metadata.ClusterMap;
 import wold.metadata.ControlContext;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapChange.Outcome;
-import wold.metadata.MetadataClient;
+import wold.metadata.MapWriter;
 
 /** The controller's work on tables: it ends the retention of deleted tables, and finishes interrupted transitions. */
 public final class TableMaintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintenance.class);
 
     private final ControlContext context;
-    private final MetadataClient metadata;
+    private final MapWriter writer;
     private final TableTransitions transitions;
     private final RetentionTimer timer = new RetentionTimer();
     private boolean isUpdating;
     private boolean isResuming;
     private boolean isPurging;
 
-    public TableMaintenance(ControlContext context, MetadataClient metadata, TableTransitions transitions) {
+    public TableMaintenance(ControlContext context, MapWriter writer, TableTransitions transitions) {
         this.context = context;
-        this.metadata = metadata;
+        this.writer = writer;
         this.transitions = transitions;
     }
 
@@ -39,13 +39,13 @@ public final class TableMaintenance {
                     retained.size(),
                     fullNodeNames);
             isUpdating = true;
-            metadata.updateMap(
+            writer.updateMap(
                     current -> Outcome.accept(
                             current.withDeletedTables(current.deletedTables().withoutRetention(retained::contains))),
                     _ -> isUpdating = false);
         } else if (!isUpdating && hasStepEnded) {
             isUpdating = true;
-            metadata.updateMap(
+            writer.updateMap(
                     current -> Outcome.accept(current.withDeletedTables(timer.applyStep(current.deletedTables()))),
                     _ -> isUpdating = false);
         }

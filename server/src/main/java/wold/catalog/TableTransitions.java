@@ -4,14 +4,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.State;
 import wold.metadata.ClusterMap;
 import wold.metadata.CoalescingQueue;
 import wold.metadata.ControlContext;
-import wold.metadata.DeletedTables;
-import wold.metadata.MapChange;
+import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
 import wold.metadata.MetadataClient;
 import wold.transaction.client.Database;
@@ -53,50 +51,25 @@ public final class TableTransitions {
                             ? drop
                             : (shard, onResult) -> database.setTableHidden(
                                     tableId, table.state() == State.DELETING, map.version(), shard, onResult),
-                    current -> completeTransition(current, table),
+                    new MapCommand.CompleteTransition(table.name(), table.computeUuid(), table.state()),
                     callback);
         } else if (map.deletedTables().entries().stream()
                 .anyMatch(entry -> entry.table().id() == tableId && !entry.isRetained())) {
-            broadcastRequest(
-                    drop,
-                    current -> current.withDeletedTables(current.deletedTables().withoutTable(tableId)),
-                    callback);
+            broadcastRequest(drop, new MapCommand.CompletePurge(tableId), callback);
         } else {
             callback.accept(MapStatus.OK);
         }
     }
 
     private void broadcastRequest(
-            BiConsumer<Integer, Consumer<Result>> request,
-            UnaryOperator<ClusterMap> completion,
-            Consumer<MapStatus> callback) {
+            BiConsumer<Integer, Consumer<Result>> request, MapCommand completion, Consumer<MapStatus> callback) {
         new ShardBroadcast(context, request, status -> {
                     if (status == MapStatus.OK) {
-                        metadata.updateMap(map -> MapChange.Outcome.accept(completion.apply(map)), callback);
+                        metadata.sendCommand(null, completion, result -> callback.accept(result.status()));
                     } else {
                         callback.accept(status);
                     }
                 })
                 .startRequests();
-    }
-
-    private ClusterMap completeTransition(ClusterMap map, TableDefinition started) {
-        TableDefinition table = map.tables().get(started.name());
-        // Another node may have finished this transition, and started a further one.
-        if (table == null
-                || table.state() != started.state()
-                || !table.computeUuid().equals(started.computeUuid())) {
-            return map;
-        }
-        if (table.state() == State.UNDELETING) {
-            return map.withTable(table.withState(table.id(), State.ACTIVE));
-        }
-        ClusterMap changed = map.withoutTable(table.name())
-                .withTableDeletions(map.tableDeletions().withDeletion(table));
-        return table.state() == State.PURGING
-                ? changed
-                : changed.withDeletedTables(map.deletedTables()
-                        .withEntry(new DeletedTables.Entry(
-                                table, context.loop().clock().getWallMillis(), RetentionTimer.RETENTION_MINUTES)));
     }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -82,7 +83,10 @@ public final class ClusterMapCodec {
                 encodeReplicas(topology),
                 encodeMovesAndLeaders(topology),
                 encodeRangesAndSites(topology),
-                encodeCatalog(map)));
+                encodeCatalog(map),
+                encodeDeletedTables(map),
+                encodeSection(map.executedCalls()::writeTo),
+                encodeSection(map.tableDeletions()::writeTo)));
     }
 
     /** Returns the encoded size of all sections but that of the replicas, and without the executed calls and table deletions. */
@@ -122,12 +126,7 @@ public final class ClusterMapCodec {
                 indexBy(readList(reader, source -> readTable(source, formatVersion)), TableDefinition::name),
                 indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id),
                 readDeletedTables(reader, formatVersion),
-                formatVersion < 3
-                        ? ExecutedCalls.NONE
-                        : new ExecutedCalls(readList(
-                                reader,
-                                source -> new ExecutedCalls.Entry(
-                                        source.readLong(), source.readVarlong(), source.readBoolean()))),
+                formatVersion < 3 ? ExecutedCalls.NONE : ExecutedCalls.readFrom(reader, formatVersion),
                 formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader, formatVersion));
     }
 
@@ -149,17 +148,21 @@ public final class ClusterMapCodec {
         ByteWriter writer = new ByteWriter(0).writeVarint(map.nextTableId());
         writeList(writer, map.tables().values(), ClusterMapCodec::writeTable);
         writeList(writer, map.accessKeys().values(), ClusterMapCodec::writeAccessKey);
+        return writer;
+    }
+
+    private static ByteWriter encodeDeletedTables(ClusterMap map) {
+        ByteWriter writer = new ByteWriter(0);
         writeList(writer, map.deletedTables().entries(), (target, entry) -> {
             writeTable(target, entry.table());
             target.writeVarint(entry.deletionWallMillis()).writeVarint(entry.remainingMinutes());
         });
-        writeList(
-                writer,
-                map.executedCalls().entries(),
-                (target, entry) -> target.writeLong(entry.callId())
-                        .writeVarint(entry.signedSeconds())
-                        .writeBoolean(entry.isFirstAttempt()));
-        map.tableDeletions().writeTo(writer);
+        return writer;
+    }
+
+    private static ByteWriter encodeSection(Consumer<ByteWriter> writeContent) {
+        ByteWriter writer = new ByteWriter(0);
+        writeContent.accept(writer);
         return writer;
     }
 
@@ -278,7 +281,7 @@ public final class ClusterMapCodec {
         return new Move(reader.readVarint(), reader.readByte(), reader.readVarint(), reader.readVarlong());
     }
 
-    private static void writeTable(ByteWriter writer, TableDefinition table) {
+    static void writeTable(ByteWriter writer, TableDefinition table) {
         writeString(writer.writeVarint(table.id()), table.name());
         writeKeyAttribute(writer, table.partitionKey());
         writer.writeBoolean(table.sortKey() != null);
@@ -313,23 +316,37 @@ public final class ClusterMapCodec {
         }
     }
 
-    private static void writeOptions(ByteWriter writer, TableOptions options) {
-        writeList(writer, options.tags().entrySet(), (target, tag) -> {
+    static void writeTags(ByteWriter writer, Map<String, String> tags) {
+        writeList(writer, tags.entrySet(), (target, tag) -> {
             writeString(target, tag.getKey());
             writeString(target, tag.getValue());
         });
+    }
+
+    private static void writeOptions(ByteWriter writer, TableOptions options) {
+        writeTags(writer, options.tags());
         writer.writeBoolean(options.requiresInvocationId())
                 .writeVarint(options.warmThroughput().readUnits())
                 .writeVarint(options.warmThroughput().writeUnits());
     }
 
-    private static TableOptions readOptions(ByteReader reader) {
+    static Map<String, String> readTags(ByteReader reader) {
         Map<String, String> tags = new TreeMap<>();
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
             tags.put(readString(reader), readString(reader));
         }
+        return tags;
+    }
+
+    private static TableOptions readOptions(ByteReader reader) {
         return new TableOptions(
-                tags, reader.readBoolean(), new TableOptions.WarmThroughput(reader.readVarint(), reader.readVarint()));
+                readTags(reader),
+                reader.readBoolean(),
+                new TableOptions.WarmThroughput(reader.readVarint(), reader.readVarint()));
+    }
+
+    static TableDefinition readTable(ByteReader reader) {
+        return readTable(reader, FORMAT_VERSION);
     }
 
     private static TableDefinition readTable(ByteReader reader, int formatVersion) {
@@ -388,14 +405,14 @@ public final class ClusterMapCodec {
         return new KeyAttribute(readString(reader), reader.readEnum(TableDefinition.KeyType.values()));
     }
 
-    private static void writeAccessKey(ByteWriter writer, AccessKey key) {
+    static void writeAccessKey(ByteWriter writer, AccessKey key) {
         writeString(writer, key.id());
         writeString(writer, key.secret());
         writer.writeByte((key.dataRights() ? DATA_RIGHTS_FLAG : 0) | (key.readOnly() ? READ_ONLY_FLAG : 0))
                 .writeBoolean(key.adminRights());
     }
 
-    private static AccessKey readAccessKey(ByteReader reader) {
+    static AccessKey readAccessKey(ByteReader reader) {
         String id = readString(reader);
         String secret = readString(reader);
         int flags = reader.readByte();

@@ -81,6 +81,10 @@ public final class MapCache {
         return new ControlMessage.EncodedMap(map.version(), sections.omitSections(knownHashes));
     }
 
+    synchronized MapSections getSections() {
+        return sections;
+    }
+
     synchronized ControlMessage.MapVersion getMapVersion() {
         return new ControlMessage.MapVersion(map.version(), sections.hashes());
     }

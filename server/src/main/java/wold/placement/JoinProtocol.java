@@ -10,6 +10,8 @@ import org.slf4j.LoggerFactory;
 import wold.metadata.ControlContext;
 import wold.metadata.ControlMessage.Join;
 import wold.metadata.ControlMessage.JoinRefusal;
+import wold.metadata.MapCommand;
+import wold.metadata.MapStatus;
 import wold.metadata.MetadataClient;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
@@ -40,7 +42,8 @@ final class JoinProtocol {
 
     void handleJoin(Member member) {
         boolean wasMember = context.getTopology().hasMember(member);
-        metadata.updateMap(map -> MembershipChanges.addNode(map, member), status -> {
+        metadata.sendCommand(null, new MapCommand.AddNode(member), result -> {
+            MapStatus status = result.status();
             if (!wasMember) {
                 LOGGER.info(
                         "operation=JoinNode id={} name={} site={} status={}",

@@ -1,13 +1,12 @@
 package wold.placement;
 
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.ClusterMap;
+import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 import wold.routing.Member;
-import wold.routing.Site;
 
 /** The nodes of the cluster as one loop sees them. A node adds itself by starting. Callbacks run later on the loop. */
 public interface Membership {
@@ -26,7 +25,6 @@ public interface Membership {
         removeNode(requester, name, null, callback);
     }
 
-    /** Replaces the entry of the site with {@code name} by the result of {@code change}. Answers NOT_FOUND if there is none. */
-    void updateSite(
-            @Nullable Requester requester, String name, UnaryOperator<Site> change, Consumer<MapStatus> callback);
+    /** Answers NOT_FOUND if there is no site of that name. */
+    void updateSite(@Nullable Requester requester, MapCommand.UpdateSite update, Consumer<MapStatus> callback);
 }

@@ -1,16 +1,15 @@
 package wold.placement;
 
 import java.util.Arrays;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapChange.Outcome;
+import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
-import wold.routing.Site;
 import wold.routing.Topology;
 
 /** The rules for adding and removing nodes, as functions of the map. */
@@ -92,11 +91,12 @@ final class MembershipChanges {
         return otherCount >= slotCount;
     }
 
-    static Outcome updateSite(ClusterMap map, String name, UnaryOperator<Site> change) {
+    static Outcome updateSite(ClusterMap map, MapCommand.UpdateSite update) {
         Topology topology = map.topology();
-        if (!topology.getSites().contains(name)) {
+        if (!topology.getSites().contains(update.name())) {
             return new Outcome(map, MapStatus.NOT_FOUND);
         }
-        return Outcome.accept(map.withTopology(topology.withSite(change.apply(topology.getSiteEntry(name)))));
+        return Outcome.accept(
+                map.withTopology(topology.withSite(update.applyTo(topology.getSiteEntry(update.name())))));
     }
 }

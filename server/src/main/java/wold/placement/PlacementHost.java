@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
@@ -18,8 +17,11 @@ import wold.metadata.ClusterMap;
 import wold.metadata.ControlContext;
 import wold.metadata.ControlMessage;
 import wold.metadata.MapCache;
+import wold.metadata.MapCommand;
+import wold.metadata.MapCommandServer;
 import wold.metadata.MapGossip;
 import wold.metadata.MapStatus;
+import wold.metadata.MapWriter;
 import wold.metadata.MetadataClient;
 import wold.metadata.PlacementSettings;
 import wold.metadata.Requester;
@@ -34,7 +36,6 @@ import wold.raft.ReplicaStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.ShardRouter;
-import wold.routing.Site;
 import wold.routing.Topology;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
@@ -69,6 +70,8 @@ public final class PlacementHost implements MessageHandler, Membership {
     private final ControlContext context;
     private final Collaborators collaborators;
     private final MetadataClient metadata;
+    private final MapWriter mapWriter;
+    private final MapCommandServer commandServer;
     private final TableTransitions transitions;
     private final Catalog catalog;
     private final SiteClocks siteClocks;
@@ -94,7 +97,10 @@ public final class PlacementHost implements MessageHandler, Membership {
         context = new ControlContext(self, loop, collaborators.outbox(), cache, new TimerWheel(loop.clock()), settings);
         Database database = collaborators.database();
         ExpressionCompiler compiler = new ExpressionCompiler();
-        metadata = new MetadataClient(context, database, compiler);
+        metadata = new MetadataClient(context, database);
+        mapWriter = new MapWriter(context, database, compiler, metadata);
+        commandServer = new MapCommandServer(
+                context, mapWriter, new MapCommandExecutor(context, database::getClusterMillis)::executeCommand);
         transitions = new TableTransitions(context, database, metadata);
         siteClocks = new SiteClocks(context, collaborators.peers());
         catalog = new MapCatalog(context, database, metadata, transitions, siteClocks, null);
@@ -129,6 +135,10 @@ public final class PlacementHost implements MessageHandler, Membership {
         }
     }
 
+    public MapCommandServer getCommandServer() {
+        return commandServer;
+    }
+
     public Catalog getCatalog() {
         return catalog;
     }
@@ -150,13 +160,13 @@ public final class PlacementHost implements MessageHandler, Membership {
     @Override
     public void removeNode(
             @Nullable Requester requester, String name, @Nullable Member member, Consumer<MapStatus> callback) {
-        metadata.updateMap(requester, map -> MembershipChanges.removeNode(map, name, member), callback);
+        metadata.sendCommand(
+                requester, new MapCommand.RemoveNode(name, member), result -> callback.accept(result.status()));
     }
 
     @Override
-    public void updateSite(
-            @Nullable Requester requester, String name, UnaryOperator<Site> change, Consumer<MapStatus> callback) {
-        metadata.updateMap(requester, map -> MembershipChanges.updateSite(map, name, change), callback);
+    public void updateSite(@Nullable Requester requester, MapCommand.UpdateSite update, Consumer<MapStatus> callback) {
+        metadata.sendCommand(requester, update, result -> callback.accept(result.status()));
     }
 
     /** Reads the current map, and routes by it without waiting for gossip. */
@@ -251,7 +261,7 @@ public final class PlacementHost implements MessageHandler, Membership {
         if (status == null) {
             controller = null;
         } else if (controller == null || controller.getTerm() != status.term()) {
-            controller = new Controller(context, metadata, transitions, liveness, shedder, status.term());
+            controller = new Controller(context, metadata, mapWriter, transitions, liveness, shedder, status.term());
         } else {
             controller.runStep();
         }

@@ -21,6 +21,7 @@ final class OwnershipCheck {
             case Request.DropTable _,
                     Request.SetTableHidden _,
                     Request.FenceMap _,
+                    Request.ChangeMap _,
                     Request.ResetDateFloor _,
                     Request.EstimateSize _,
                     Request.Inspect _,

@@ -6,15 +6,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import wold.catalog.Catalog;
-import wold.catalog.TablePublication;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
+import wold.metadata.TablePublication;
+import wold.metadata.TableUpdate;
 
 /** A catalog whose cache follows its stored state only at a refresh or at a change through this instance. */
 final class InMemoryCatalog implements Catalog {
@@ -138,12 +138,15 @@ final class InMemoryCatalog implements Catalog {
 
     @Override
     public void updateTable(
-            TableDefinition target, UnaryOperator<TableDefinition> change, Consumer<MapStatus> callback) {
-        finish(
-                storedTables.computeIfPresent(target.name(), (_, table) -> change.apply(table)) == null
-                        ? MapStatus.NOT_FOUND
-                        : MapStatus.OK,
-                callback);
+            TableDefinition target,
+            TableUpdate update,
+            Consumer<TableDefinition> onUpdated,
+            Consumer<MapStatus> callback) {
+        TableDefinition updated = storedTables.computeIfPresent(target.name(), (_, table) -> update.applyTo(table));
+        if (updated != null) {
+            onUpdated.accept(updated);
+        }
+        finish(updated == null ? MapStatus.NOT_FOUND : MapStatus.OK, callback);
     }
 
     @Override

@@ -155,6 +155,11 @@ public class InMemoryDatabase implements Database {
     }
 
     @Override
+    public void sendMapCommand(byte[] encodedRequest, Consumer<Result> callback) {
+        throw new AssertionError("the gateway changes the map through the catalog");
+    }
+
+    @Override
     public void dropTable(int tableId, int shard, Consumer<Result> callback) {
         throw new AssertionError("the gateway deletes tables through the catalog");
     }

@@ -12,13 +12,13 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import wold.catalog.Catalog;
-import wold.catalog.TablePublication;
 import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapStatus;
 import wold.metadata.MetadataClient;
+import wold.metadata.TablePublication;
 import wold.routing.Topologies;
 import wold.transaction.protocol.ItemChange;
 

@@ -21,6 +21,7 @@ import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.ControlMessage;
 import wold.metadata.MapCache;
+import wold.metadata.MapCommandServer;
 import wold.metadata.MapFiles;
 import wold.metadata.MapStatus;
 import wold.metadata.PlacementSettings;
@@ -50,7 +51,7 @@ final class ControlPlaneCluster implements Clock {
     private static final long STEP_MILLIS = 20;
     private static final double MAX_LAG_MILLIS = 50;
 
-    final FakeDatabase database = new FakeDatabase(this::runLater);
+    final FakeDatabase database = new FakeDatabase(this::runLater, this::findCommandServer);
     final Map<Integer, FakeDisk> diskByNodeId = new HashMap<>();
     Map<String, Integer> roundTripMillisByPair = Map.of("ab", 40, "ac", 60, "bc", 80);
     PlacementSettings settings = PlacementSettings.DEFAULT;
@@ -152,6 +153,15 @@ final class ControlPlaneCluster implements Clock {
         return (int) IntStream.range(0, observer.host.getMap().topology().getGroupCount())
                 .filter(shard -> observer.getLeaderId(shard) == nodeId)
                 .count();
+    }
+
+    private MapCommandServer findCommandServer() {
+        return runningNodes.values().stream()
+                .filter(node ->
+                        node.getLeaderStatus(node.host.getMap().topology().getMetadataShard()) != null)
+                .map(node -> node.host.getCommandServer())
+                .findFirst()
+                .orElse(null);
     }
 
     private void runLater(Runnable task) {

@@ -9,12 +9,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.metadata.MapCommand;
 import wold.metadata.Seed;
 import wold.placement.health.HeartbeatCollector;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
-import wold.routing.Site;
 import wold.routing.Topologies;
 import wold.routing.Topology;
 
@@ -57,8 +57,8 @@ class ControllerTest {
 
     @Test
     void leadsFromThePreferredSiteExceptWhileItLacksANode() {
-        cluster.awaitStatus(callback ->
-                cluster.getHost(2).updateSite(null, "c", site -> new Site("c", 1, site.capacity()), callback));
+        cluster.awaitStatus(
+                callback -> cluster.getHost(2).updateSite(null, new MapCommand.UpdateSite("c", 1, null), callback));
         cluster.runUntil(10_000, () -> getTopology().getLeaderSites().equals(List.of("c", "a", "b")));
         assertThat(getTopology().getSites()).containsExactly("a", "b", "c");
 

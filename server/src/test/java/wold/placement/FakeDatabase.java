@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
 import wold.item.Digest;
+import wold.metadata.MapCommandServer;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.client.Database;
@@ -43,9 +44,12 @@ final class FakeDatabase implements Database {
     boolean isClusterTimeSynchronized = true;
 
     private final Executor delay;
+    private final Supplier<MapCommandServer> commandServer;
     private final Map<Digest, Result> resultByRequestId = new HashMap<>();
 
-    FakeDatabase(Executor delay) {
+    /** {@code commandServer} returns that of the metadata group's leader, or null without one. */
+    FakeDatabase(Executor delay, Supplier<MapCommandServer> commandServer) {
+        this.commandServer = commandServer;
         this.delay = delay;
     }
 
@@ -113,6 +117,19 @@ final class FakeDatabase implements Database {
     @Override
     public void setTableHidden(int tableId, boolean isHidden, long mapVersion, int shard, Consumer<Result> callback) {
         dropTable(tableId, shard, callback);
+    }
+
+    @Override
+    public void sendMapCommand(byte[] encodedRequest, Consumer<Result> callback) {
+        delay.execute(() -> {
+            MapCommandServer server = available ? commandServer.get() : null;
+            if (server == null) {
+                callback.accept(new Result.Refused(Result.Cause.NO_MAJORITY));
+            } else {
+                server.handleRequest(
+                        encodedRequest, reply -> delay.execute(() -> callback.accept(new Result.Written(null, reply))));
+            }
+        });
     }
 
     @Override

@@ -18,6 +18,7 @@ import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.MapStatus;
 import wold.metadata.Seed;
+import wold.metadata.TableUpdate;
 import wold.node.NodeIdentity;
 import wold.raft.RaftStatistics;
 import wold.routing.Member;
@@ -210,7 +211,8 @@ public final class SimulatedCluster {
 
     public void setConflictMode(TableDefinition table, ConflictMode mode, Runnable callback) {
         callCatalog(
-                (catalog, answer) -> catalog.updateTable(table, current -> current.withConflictMode(mode), answer),
+                (catalog, answer) -> catalog.updateTable(
+                        table, new TableUpdate.Settings(null, mode, null, null, null), _ -> {}, answer),
                 (_, _) -> {
                     scheduler.recordEvent("table.conflictMode." + mode, table.name());
                     callback.run();

@@ -10,6 +10,7 @@ import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
 import wold.gateway.http.Response;
+import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 import wold.placement.Membership;
@@ -29,11 +30,8 @@ record UpdateSiteOperation(Membership membership, Requester requester) implement
             @Nullable String name,
             @Nullable Integer leaderPriority,
             @Nullable Integer capacity) {
-        Site applyTo(Site site) {
-            return new Site(
-                    site.name(),
-                    Objects.requireNonNullElse(leaderPriority, site.leaderPriority()),
-                    Objects.requireNonNullElse(capacity, site.capacity()));
+        MapCommand.UpdateSite createCommand() {
+            return new MapCommand.UpdateSite(Objects.requireNonNull(name), leaderPriority, capacity);
         }
     }
 
@@ -53,13 +51,12 @@ record UpdateSiteOperation(Membership membership, Requester requester) implement
             return;
         }
         try {
-            var _ = request.applyTo(Site.createDefault(request.name()));
+            var _ = request.createCommand().applyTo(Site.createDefault(request.name()));
         } catch (IllegalArgumentException exception) {
             callback.accept(ApiError.VALIDATION.toResponse(String.valueOf(exception.getMessage())));
             return;
         }
-        membership.updateSite(
-                requester, request.name(), request::applyTo, status -> callback.accept(createResponse(status)));
+        membership.updateSite(requester, request.createCommand(), status -> callback.accept(createResponse(status)));
     }
 
     private Response createResponse(MapStatus status) {

@@ -18,6 +18,7 @@ import wold.metadata.ControlContext;
 import wold.metadata.ControlMessage.FinishedMoves;
 import wold.metadata.ControlMessage.Heartbeat;
 import wold.metadata.MapChange;
+import wold.metadata.MapWriter;
 import wold.metadata.MetadataClient;
 import wold.routing.LeaderPlacement;
 import wold.routing.Move;
@@ -28,7 +29,7 @@ import wold.routing.Topology;
 
 /**
  * Repairs, rebalances and finishes deletions during one term of the metadata group's leader. It keeps no durable state,
- * and changes the map like any other client, so a deposed controller can do no harm.
+ * and changes the map by conditional writes, so a deposed controller can do no harm.
  */
 public final class Controller {
     private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
@@ -41,6 +42,7 @@ public final class Controller {
 
     private final ControlContext context;
     private final MetadataClient metadata;
+    private final MapWriter writer;
     private final TableMaintenance tables;
     private final long term;
     private final LivenessTracker liveness;
@@ -55,13 +57,15 @@ public final class Controller {
     public Controller(
             ControlContext context,
             MetadataClient metadata,
+            MapWriter writer,
             TableTransitions transitions,
             LivenessTracker liveness,
             LeaderShedder shedder,
             long term) {
         this.context = context;
         this.metadata = metadata;
-        tables = new TableMaintenance(context, metadata, transitions);
+        this.writer = writer;
+        tables = new TableMaintenance(context, writer, transitions);
         this.term = term;
         this.liveness = liveness;
         this.shedder = shedder;
@@ -117,7 +121,7 @@ public final class Controller {
     private void updateTopology() {
         updating = true;
         Topology before = context.getTopology();
-        metadata.updateMap(map -> MapChange.Outcome.accept(map.withTopology(planTopology(map))), _ -> {
+        writer.updateMap(map -> MapChange.Outcome.accept(map.withTopology(planTopology(map))), _ -> {
             updating = false;
             logChanges(before, context.getTopology());
         });

@@ -98,4 +98,7 @@ public interface Database {
 
     /** Makes one shard reject a table and keep its rows, or accept it again, as the map of {@code mapVersion} requires. Answers like {@link #dropTable}. */
     void setTableHidden(int tableId, boolean isHidden, long mapVersion, int shard, Consumer<Result> callback);
+
+    /** Delivers a command at least once to the metadata group's leader. Answers Written, whose new item is the encoded reply, or Unknown. */
+    void sendMapCommand(byte[] encodedRequest, Consumer<Result> callback);
 }

@@ -506,6 +506,7 @@ public final class RequestRouter {
                     Request.DropTable _,
                     Request.SetTableHidden _,
                     Request.FenceMap _,
+                    Request.ChangeMap _,
                     Request.ResetDateFloor _ -> true;
             case Request.Describe _,
                     Request.Read _,

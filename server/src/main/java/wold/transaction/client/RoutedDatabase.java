@@ -131,6 +131,11 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
+    public void sendMapCommand(byte[] encodedRequest, Consumer<Result> callback) {
+        sendRequest(services.router.getRanges().getMetadataShard(), new Request.ChangeMap(encodedRequest), callback);
+    }
+
+    @Override
     public void dropTable(int tableId, int shard, Consumer<Result> callback) {
         sendRequest(shard, new Request.DropTable(tableId), callback);
     }

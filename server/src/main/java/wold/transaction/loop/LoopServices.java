@@ -1,5 +1,7 @@
 package wold.transaction.loop;
 
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import wold.codec.ByteWriter;
@@ -50,6 +52,9 @@ public final class LoopServices {
     public TransactionSettings settings;
 
     public IntConsumer priorityPath = _ -> {};
+
+    /** Takes an encoded command for the cluster map, and the receiver of its encoded reply. */
+    public BiConsumer<byte[], Consumer<byte[]>> mapCommandHandler = (_, _) -> {};
 
     /** The sites' median wall time, or 0 while it is unknown. */
     public LongSupplier medianWallMillis = () -> 0;

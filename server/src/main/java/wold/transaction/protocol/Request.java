@@ -36,6 +36,9 @@ public sealed interface Request {
 
     record DropTable(int tableId) implements Request {}
 
+    /** A command that the metadata group's leader passes to its node's control plane. */
+    record ChangeMap(byte[] encodedRequest) implements Request {}
+
     /** See {@link Command.SetTableHidden}. */
     record SetTableHidden(int tableId, boolean isHidden, long mapVersion) implements Request {}
 

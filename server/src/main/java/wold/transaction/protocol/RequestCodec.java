@@ -18,6 +18,7 @@ final class RequestCodec {
         WRITE,
         DROP_TABLE,
         SET_TABLE_HIDDEN,
+        CHANGE_MAP,
         FENCE_MAP,
         READ,
         COLLECT,
@@ -66,6 +67,7 @@ final class RequestCodec {
                         .writeVarint(tableId)
                         .writeBoolean(isHidden)
                         .writeVarint(mapVersion);
+            case Request.ChangeMap change -> writeType(writer, Type.CHANGE_MAP).writeBytes(change.encodedRequest());
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.EstimateSize estimate ->
                 writeType(writer, Type.ESTIMATE_SIZE)
@@ -118,6 +120,7 @@ final class RequestCodec {
                         ResendContext.readFrom(reader));
             case SET_TABLE_HIDDEN ->
                 new Request.SetTableHidden(reader.readVarint(), reader.readBoolean(), reader.readVarlong());
+            case CHANGE_MAP -> new Request.ChangeMap(reader.readBytes());
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case ESTIMATE_SIZE -> new Request.EstimateSize(reader.readVarint(), reader.readVarint());
             case RESET_DATE_FLOOR -> new Request.ResetDateFloor(reader.readLong());

@@ -7,7 +7,6 @@ import static wold.simulation.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.simulation.Scenario;
 import wold.simulation.Scheduler;
 import wold.simulation.SimulatedApi;
@@ -48,9 +47,6 @@ class MapContentionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H73: each call is recorded by a conditional write, which distant loops lose",
-            withExceptions = AssertionError.class)
     void answersFrequentCallsAtEveryLoopOfALargerCluster() {
         sendLoad(8, 50);
         assertThat(updateResponses).map(Response::status).containsOnly(200);

@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import wold.catalog.TablePublication;
 import wold.gateway.api.Call;
 import wold.gateway.api.Failures;
 import wold.gateway.api.Tables;
@@ -15,6 +14,7 @@ import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
 import wold.metadata.MapStatus;
+import wold.metadata.TablePublication;
 
 /** PublishTables, the last step of a restore: it gives staging tables their final names and settings, all or none. */
 public final class PublishTablesRequest implements Runnable {

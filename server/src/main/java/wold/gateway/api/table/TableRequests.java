@@ -2,10 +2,8 @@ package wold.gateway.api.table;
 
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.catalog.Catalog;
@@ -21,6 +19,7 @@ import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.ValidationException;
 import wold.metadata.MapStatus;
+import wold.metadata.TableUpdate;
 import wold.metadata.TagBudget;
 import wold.transaction.client.Database;
 
@@ -101,26 +100,9 @@ public final class TableRequests {
             throw new ValidationException(
                     "At least one of DeletionProtectionEnabled, ConflictMode or another table setting is required");
         }
-        return createUpdateTask(call, target, sharedSettings, settings.deletionProtected, settings.conflictMode);
-    }
-
-    /** A null parameter leaves its property unchanged. */
-    private static Runnable createUpdateTask(
-            Call call,
-            TableTarget target,
-            TableSettings sharedSettings,
-            @Nullable Boolean deletionProtected,
-            @Nullable ConflictMode conflictMode) {
-        return () -> updateTable(
-                call,
-                target,
-                table -> sharedSettings
-                        .applyTo(table)
-                        .withSettings(
-                                Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
-                                table.timeToLiveAttribute(),
-                                Objects.requireNonNullElse(conflictMode, table.conflictMode())),
-                table -> respondWithTable(call, "TableDescription", table, null));
+        TableUpdate update = sharedSettings.createUpdate(settings.deletionProtected, settings.conflictMode);
+        return () ->
+                updateTable(call, target, update, table -> respondWithTable(call, "TableDescription", table, null));
     }
 
     public static Runnable prepareDelete(Call call) {
@@ -171,28 +153,16 @@ public final class TableRequests {
     }
 
     /** Changes the table and passes its new definition to {@code onUpdated}, or responds with an error. */
-    static void updateTable(
-            Call call, TableTarget target, UnaryOperator<TableDefinition> change, Consumer<TableDefinition> onUpdated) {
-        // The last evaluation is the one that commits. The cache can have later changes too.
-        TableDefinition[] updatedTable = new TableDefinition[1];
+    static void updateTable(Call call, TableTarget target, TableUpdate update, Consumer<TableDefinition> onUpdated) {
+
         readTableToChange(
                 call,
                 target,
-                table -> call.getCatalog()
-                        .updateTable(table, current -> updatedTable[0] = applyChange(current, change), status -> {
-                            if (status == MapStatus.OK) {
-                                onUpdated.accept(updatedTable[0]);
-                            } else {
-                                respondWithFailure(call, status, target.name());
-                            }
-                        }));
-    }
-
-    private static TableDefinition applyChange(TableDefinition table, UnaryOperator<TableDefinition> change) {
-        TableDefinition changed = change.apply(table);
-        return changed.equals(table)
-                ? table
-                : changed.withHistory(table.history().withNextSettingsVersion());
+                table -> call.getCatalog().updateTable(table, update, onUpdated, status -> {
+                    if (status != MapStatus.OK) {
+                        respondWithFailure(call, status, target.name());
+                    }
+                }));
     }
 
     private static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {

@@ -4,13 +4,14 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.json.JsonReader;
+import wold.item.ConflictMode;
 import wold.item.TableDefinition;
 import wold.item.TableOptions;
 import wold.item.ValidationException;
+import wold.metadata.TableUpdate;
 
 /** The members that CreateTable and UpdateTable share. A value that requests an unsupported feature is refused. */
 final class TableSettings {
@@ -35,15 +36,16 @@ final class TableSettings {
 
     /** Returns {@code table} with the options that the request has named. */
     TableDefinition applyTo(TableDefinition table) {
-        TableOptions options = table.options();
-        return table.withOptions(new TableOptions(
-                options.tags(),
-                Objects.requireNonNullElse(requiresInvocationId, options.requiresInvocationId()),
-                new TableOptions.WarmThroughput(
-                        warmUnits.getOrDefault(
-                                READ_UNITS, options.warmThroughput().readUnits()),
-                        warmUnits.getOrDefault(
-                                WRITE_UNITS, options.warmThroughput().writeUnits()))));
+        return createUpdate(null, null).applyTo(table);
+    }
+
+    TableUpdate createUpdate(@Nullable Boolean deletionProtected, @Nullable ConflictMode conflictMode) {
+        return new TableUpdate.Settings(
+                deletionProtected,
+                conflictMode,
+                requiresInvocationId,
+                warmUnits.get(READ_UNITS),
+                warmUnits.get(WRITE_UNITS));
     }
 
     /** Includes the tags, so that a backup reads them atomically with the other settings. */

@@ -1,5 +1,7 @@
 package wold.gateway.api.table;
 
+import static wold.metadata.TableUpdate.Tags.MAX_TAG_COUNT;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +17,10 @@ import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
+import wold.metadata.TableUpdate;
 
 /** TagResource, UntagResource and ListTagsOfResource. */
 public final class TagRequests {
-    private static final int MAX_TAG_COUNT = 50;
     private static final int MAX_KEY_CHARS = 128;
     private static final int MAX_VALUE_CHARS = 256;
     private static final Pattern TAG_TEXT = Pattern.compile("[\\p{L}\\p{Z}\\p{N}_.:/=+\\-@]*");
@@ -39,13 +41,7 @@ public final class TagRequests {
         return () -> TableRequests.updateTable(
                 call,
                 new TableTarget(body.tableName(), null),
-                table -> {
-                    var tags = new HashMap<>(table.options().tags());
-                    tags.putAll(addedTags);
-                    return tags.size() > MAX_TAG_COUNT
-                            ? table
-                            : table.withOptions(table.options().withTags(tags));
-                },
+                new TableUpdate.Tags(addedTags, List.of()),
                 table -> call.sendResponse(
                         table.options().tags().keySet().containsAll(addedTags.keySet())
                                 ? Response.EMPTY_JSON
@@ -59,11 +55,7 @@ public final class TagRequests {
         return () -> TableRequests.updateTable(
                 call,
                 new TableTarget(body.tableName(), null),
-                table -> {
-                    var tags = new HashMap<>(table.options().tags());
-                    keys.forEach(tags::remove);
-                    return table.withOptions(table.options().withTags(tags));
-                },
+                new TableUpdate.Tags(Map.of(), keys),
                 _ -> call.sendResponse(Response.EMPTY_JSON));
     }
 

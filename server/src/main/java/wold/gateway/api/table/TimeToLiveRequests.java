@@ -5,17 +5,11 @@ import wold.gateway.api.Call;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.item.TableDefinition;
+import wold.metadata.TableUpdate;
 
 /** UpdateTimeToLive and DescribeTimeToLive. A change takes effect at once, and repeating it succeeds. */
 public final class TimeToLiveRequests {
     private static final String SPECIFICATION = "TimeToLiveSpecification";
-
-    private record Specification(boolean enabled, String attributeName) {
-        /** Replacing or disabling another attribute than the one named is more likely a mistake than intended. */
-        boolean appliesTo(TableDefinition table) {
-            return table.timeToLiveAttribute() == null || attributeName.equals(table.timeToLiveAttribute());
-        }
-    }
 
     private TimeToLiveRequests() {}
 
@@ -37,7 +31,7 @@ public final class TimeToLiveRequests {
 
     public static Runnable prepareUpdate(Call call) {
         JsonReader json = call.getJson();
-        var specification = new Specification[1];
+        var specification = new TableUpdate.TimeToLive[1];
         TableTarget target = TableTarget.readRequest(call, name -> {
             if (!name.equals(SPECIFICATION)) {
                 throw json.createUnsupportedError();
@@ -47,7 +41,7 @@ public final class TimeToLiveRequests {
         return createUpdateTask(call, target, Parameters.require(specification[0], SPECIFICATION));
     }
 
-    private static Specification readSpecification(JsonReader json) {
+    private static TableUpdate.TimeToLive readSpecification(JsonReader json) {
         json.beginObject();
         Boolean enabled = null;
         String attributeName = null;
@@ -58,29 +52,23 @@ public final class TimeToLiveRequests {
                 default -> throw json.createUnsupportedError();
             }
         }
-        return new Specification(
+        return new TableUpdate.TimeToLive(
                 Parameters.require(enabled, "Enabled"), Parameters.require(attributeName, "AttributeName"));
     }
 
-    private static Runnable createUpdateTask(Call call, TableTarget target, Specification specification) {
-        String newAttribute = specification.enabled() ? specification.attributeName() : null;
-        return () -> TableRequests.updateTable(
-                call,
-                target,
-                table -> specification.appliesTo(table)
-                        ? table.withSettings(table.deletionProtected(), newAttribute, table.conflictMode())
-                        : table,
-                table -> {
-                    Runnable respond = () -> respondToUpdate(call, table, specification);
-                    if (specification.enabled()) {
-                        respond.run();
-                    } else {
-                        call.fenceShards(respond);
-                    }
-                });
+    private static Runnable createUpdateTask(Call call, TableTarget target, TableUpdate.TimeToLive specification) {
+
+        return () -> TableRequests.updateTable(call, target, specification, table -> {
+            Runnable respond = () -> respondToUpdate(call, table, specification);
+            if (specification.enabled()) {
+                respond.run();
+            } else {
+                call.fenceShards(respond);
+            }
+        });
     }
 
-    private static void respondToUpdate(Call call, TableDefinition table, Specification specification) {
+    private static void respondToUpdate(Call call, TableDefinition table, TableUpdate.TimeToLive specification) {
         if (!specification.appliesTo(table)) {
             call.sendResponse(ApiError.VALIDATION.toResponse(
                     "TimeToLive is active on a different AttributeName: current AttributeName is "

@@ -1,4 +1,4 @@
-package wold.catalog;
+package wold.metadata;
 
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ public record TablePublication(
         ConflictMode conflictMode,
         @Nullable UUID sourceTableId,
         int epoch) {
-    boolean matchesTable(TableDefinition staging) {
+    public boolean matchesTable(TableDefinition staging) {
         return stagingTableId == null || stagingTableId.equals(staging.computeUuid());
     }
 

@@ -1,0 +1,168 @@
+package wold.catalog;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import wold.item.RestorePoint;
+import wold.item.TableDefinition;
+import wold.item.TableDefinition.State;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.ControlContext;
+import wold.metadata.DeletedTables;
+import wold.metadata.MapChange.Outcome;
+import wold.metadata.MapStatus;
+import wold.metadata.Requester;
+import wold.metadata.TablePublication;
+import wold.metadata.TableUpdate;
+
+/** The rules for changing tables and access keys, as functions of the map, for one request at {@code clusterMillis}. */
+public record CatalogChanges(
+        ControlContext context, @Nullable Requester requester, long clusterMillis) {
+    /** No table or key is added beyond this map size, so that nodes can still be added. */
+    private static final int MAX_MAP_BYTES = 256 << 10;
+
+    /** Another site's cluster time can lead this node's by the delay between them, and so can the stamp of an earlier request. */
+    static final long ACTIVATION_LEAD_MILLIS = 50;
+
+    public Outcome createTable(ClusterMap map, TableDefinition definition) {
+        if (map.tables().containsKey(definition.name())) {
+            // Many clients create their tables at each start, and a delayed creation destroys nothing.
+            return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
+        }
+        TableDefinition table =
+                stampActivation(map, definition.withState(map.nextTableId(), State.ACTIVE), RestorePoint.NONE);
+        return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(table));
+    }
+
+    public Outcome updateTable(ClusterMap map, String name, UUID tableId, TableUpdate update) {
+        TableDefinition table = findTable(map, name, tableId);
+        if (table == null || !table.isActive()) {
+            return new Outcome(map, MapStatus.NOT_FOUND);
+        }
+        TableDefinition changed = update.applyTo(table);
+        if (!changed.equals(table)) {
+            changed = changed.withHistory(table.history().withNextSettingsVersion());
+        }
+        // A full map must still allow clearing the protection, and removing tags.
+        return (table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null)
+                        || changed.options().sumTagBytes() > table.options().sumTagBytes()
+                ? Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(changed))
+                : Outcome.accept(map.withTable(changed));
+    }
+
+    public ClusterMap completeTransition(ClusterMap map, String name, UUID tableId, State state) {
+        TableDefinition table = findTable(map, name, tableId);
+        // Another node may have finished this transition, and started a further one.
+        if (table == null || table.state() != state) {
+            return map;
+        }
+        if (table.state() == State.UNDELETING) {
+            return map.withTable(table.withState(table.id(), State.ACTIVE));
+        }
+        ClusterMap changed = map.withoutTable(table.name())
+                .withTableDeletions(map.tableDeletions().withDeletion(table));
+        return table.state() == State.PURGING
+                ? changed
+                : changed.withDeletedTables(map.deletedTables()
+                        .withEntry(new DeletedTables.Entry(
+                                table, context.loop().clock().getWallMillis(), RetentionTimer.RETENTION_MINUTES)));
+    }
+
+    public Outcome markPurging(ClusterMap map, String name, UUID tableId) {
+        return map.deletedTables()
+                .findEntry(name, tableId)
+                .map(entry ->
+                        Outcome.accept(map.withDeletedTables(map.deletedTables().withoutRetention(entry::equals))))
+                .orElse(new Outcome(map, MapStatus.NOT_FOUND));
+    }
+
+    public Outcome addAccessKey(ClusterMap map, AccessKey accessKey) {
+        // A node compares the first key's secret with its configuration at each start.
+        return map.accessKeys().containsKey(accessKey.id())
+                        || context.cache().getBootstrapMap().accessKeys().containsKey(accessKey.id())
+                ? new Outcome(map, MapStatus.ALREADY_EXISTS)
+                : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withAccessKey(accessKey));
+    }
+
+    public Outcome revokeAccessKey(ClusterMap map, String id) {
+        if (!map.accessKeys().containsKey(id)) {
+            return new Outcome(map, MapStatus.NOT_FOUND);
+        }
+        ClusterMap changed = map.withoutAccessKey(id);
+        return changed.accessKeys().values().stream().anyMatch(AccessKey::adminRights)
+                ? Outcome.accept(changed)
+                : new Outcome(map, MapStatus.PROTECTED);
+    }
+
+    public Outcome markDeleting(ClusterMap map, String name, UUID tableId) {
+        TableDefinition table = findTable(map, name, tableId);
+        if (table == null) {
+            return new Outcome(map, MapStatus.NOT_FOUND);
+        }
+        return table.deletionProtected()
+                ? new Outcome(map, MapStatus.PROTECTED)
+                : Outcome.accept(map.withTable(table.withState(
+                        table.id(),
+                        table.state() == State.PURGING || TableDefinition.isStagingName(table.name())
+                                ? State.PURGING
+                                : State.DELETING)));
+    }
+
+    public Outcome markUndeleting(ClusterMap map, String name, UUID tableId) {
+        TableDefinition current = map.tables().get(name);
+        if (current != null && current.state() != State.DELETING && current.isUndeletionOf(tableId)) {
+            return Outcome.accept(map);
+        }
+        TableDefinition table = map.deletedTables()
+                .findEntry(name, tableId)
+                .filter(DeletedTables.Entry::isRetained)
+                .map(DeletedTables.Entry::table)
+                .orElse(null);
+        if (table == null || current != null) {
+            return new Outcome(map, table == null ? MapStatus.NOT_FOUND : MapStatus.ALREADY_EXISTS);
+        }
+        TableDefinition undeleted = stampActivation(
+                map,
+                table.withState(table.id(), State.UNDELETING)
+                        .withHistory(table.history().withUndeletion()),
+                table.history().restorePoint());
+        return Outcome.acceptIfSmallerThan(
+                MAX_MAP_BYTES,
+                map,
+                map.withTable(undeleted).withDeletedTables(map.deletedTables().withoutTable(table.id())));
+    }
+
+    public Outcome renameTables(ClusterMap map, List<TablePublication> publications) {
+        ClusterMap changed = map;
+        for (TablePublication publication : publications) {
+            TableDefinition table = map.tables().get(publication.stagingName());
+            if (table == null || !table.isActive() || !publication.matchesTable(table)) {
+                return new Outcome(map, MapStatus.NOT_FOUND);
+            }
+            if (changed.tables().containsKey(publication.name())) {
+                return new Outcome(map, MapStatus.ALREADY_EXISTS);
+            }
+
+            RestorePoint restorePoint = map.tableDeletions()
+                    .createPointForRestoredTable(publication.name(), publication.sourceTableId(), publication.epoch());
+            changed = changed.withoutTable(table.name())
+                    .withTable(stampActivation(map, publication.applyTo(table), restorePoint));
+        }
+        return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
+    }
+
+    private TableDefinition stampActivation(ClusterMap map, TableDefinition table, RestorePoint restorePoint) {
+        return table.withHistory(table.history()
+                .withLegacyTableId(map.tableDeletions().findLegacyTableId(table.name()))
+                .withActivation(
+                        clusterMillis + ACTIVATION_LEAD_MILLIS,
+                        requester == null ? 0 : requester.signedSeconds(),
+                        restorePoint));
+    }
+
+    private static @Nullable TableDefinition findTable(ClusterMap map, String name, UUID tableId) {
+        TableDefinition table = map.tables().get(name);
+        return table != null && table.computeUuid().equals(tableId) ? table : null;
+    }
+}

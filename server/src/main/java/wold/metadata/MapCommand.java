@@ -1,0 +1,55 @@
+package wold.metadata;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import wold.item.TableDefinition;
+import wold.routing.Member;
+import wold.routing.Site;
+
+/** A change of the cluster map that any node can send to the metadata group's leader. A {@code UUID} is a {@link TableDefinition#computeUuid}. */
+public sealed interface MapCommand {
+    /** Changes nothing, except that no other attempt of its call can. */
+    record RecordCall() implements MapCommand {}
+
+    record CreateTable(TableDefinition definition) implements MapCommand {}
+
+    record UpdateTable(String name, UUID tableId, TableUpdate update) implements MapCommand {}
+
+    record DeleteTable(String name, UUID tableId) implements MapCommand {}
+
+    record UndeleteTable(String name, UUID tableId) implements MapCommand {}
+
+    record PurgeTable(String name, UUID tableId) implements MapCommand {}
+
+    /** Every shard has confirmed the table's {@code state}. */
+    record CompleteTransition(String name, UUID tableId, TableDefinition.State state) implements MapCommand {}
+
+    /** Every shard has dropped the deleted table. */
+    record CompletePurge(int tableId) implements MapCommand {}
+
+    record PublishTables(List<TablePublication> publications) implements MapCommand {}
+
+    record AddAccessKey(AccessKey accessKey) implements MapCommand {}
+
+    record RevokeAccessKey(String id) implements MapCommand {}
+
+    record AddNode(Member member) implements MapCommand {}
+
+    record RemoveNode(String name, @Nullable Member member) implements MapCommand {}
+
+    /** A null component leaves its property unchanged. */
+    record UpdateSite(
+            String name,
+            @Nullable Integer leaderPriority,
+            @Nullable Integer capacity) implements MapCommand {
+        /** Throws {@link IllegalArgumentException} for a value outside its range. */
+        public Site applyTo(Site site) {
+            return new Site(
+                    name,
+                    Objects.requireNonNullElse(leaderPriority, site.leaderPriority()),
+                    Objects.requireNonNullElse(capacity, site.capacity()));
+        }
+    }
+}

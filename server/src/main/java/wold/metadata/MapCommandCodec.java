@@ -1,0 +1,255 @@
+package wold.metadata;
+
+import static wold.metadata.ClusterMapCodec.readList;
+import static wold.metadata.ClusterMapCodec.readString;
+import static wold.metadata.ClusterMapCodec.writeList;
+import static wold.metadata.ClusterMapCodec.writeString;
+
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.item.ConflictMode;
+import wold.item.TableDefinition;
+
+/** The encoding of a {@link MapRequest} and of a {@link MapResult}. Neither is stored. */
+final class MapCommandCodec {
+    private enum CommandType {
+        RECORD_CALL,
+        CREATE_TABLE,
+        UPDATE_TABLE,
+        DELETE_TABLE,
+        UNDELETE_TABLE,
+        PURGE_TABLE,
+        COMPLETE_TRANSITION,
+        COMPLETE_PURGE,
+        PUBLISH_TABLES,
+        ADD_ACCESS_KEY,
+        REVOKE_ACCESS_KEY,
+        ADD_NODE,
+        REMOVE_NODE,
+        UPDATE_SITE
+    }
+
+    private enum UpdateType {
+        SETTINGS,
+        TIME_TO_LIVE,
+        TAGS
+    }
+
+    private MapCommandCodec() {}
+
+    static byte[] encodeRequest(MapRequest request) {
+        ByteWriter writer = new ByteWriter(256).writeLong(request.id());
+        writeNullable(writer, request.requester(), (target, requester) -> {
+            ClusterMapCodec.writeAccessKey(target, requester.accessKey());
+            target.writeLong(requester.arrivalMillis())
+                    .writeLong(requester.signedSeconds())
+                    .writeLong(requester.callId())
+                    .writeBoolean(requester.isFirstAttempt());
+        });
+        writeCommand(writer, request.command());
+        writeList(writer, request.sectionHashes(), ByteWriter::writeLong);
+        return writer.toByteArray();
+    }
+
+    static MapRequest decodeRequest(byte[] encoded) {
+        var reader = new ByteReader(encoded);
+        return new MapRequest(
+                reader.readLong(),
+                readNullable(
+                        reader,
+                        source -> new Requester(
+                                ClusterMapCodec.readAccessKey(source),
+                                source.readLong(),
+                                source.readLong(),
+                                source.readLong(),
+                                source.readBoolean())),
+                readCommand(reader),
+                readList(reader, ByteReader::readLong));
+    }
+
+    static void writeResult(ByteWriter writer, MapResult result) {
+        writeEnum(writer, result.status());
+        writeNullable(writer.writeLong(result.clusterMillis()), result.table(), ClusterMapCodec::writeTable);
+    }
+
+    static MapResult readResult(ByteReader reader) {
+        return new MapResult(
+                reader.readEnum(MapStatus.values()),
+                reader.readLong(),
+                readNullable(reader, ClusterMapCodec::readTable));
+    }
+
+    private static void writeCommand(ByteWriter writer, MapCommand command) {
+        switch (command) {
+            case MapCommand.RecordCall _ -> writeEnum(writer, CommandType.RECORD_CALL);
+            case MapCommand.CreateTable create -> {
+                writeEnum(writer, CommandType.CREATE_TABLE);
+                ClusterMapCodec.writeTable(writer, create.definition());
+            }
+            case MapCommand.UpdateTable update -> {
+                writeTarget(writer, CommandType.UPDATE_TABLE, update.name(), update.tableId());
+                writeUpdate(writer, update.update());
+            }
+            case MapCommand.DeleteTable delete ->
+                writeTarget(writer, CommandType.DELETE_TABLE, delete.name(), delete.tableId());
+            case MapCommand.UndeleteTable undelete ->
+                writeTarget(writer, CommandType.UNDELETE_TABLE, undelete.name(), undelete.tableId());
+            case MapCommand.PurgeTable purge ->
+                writeTarget(writer, CommandType.PURGE_TABLE, purge.name(), purge.tableId());
+            case MapCommand.CompleteTransition complete -> {
+                writeTarget(writer, CommandType.COMPLETE_TRANSITION, complete.name(), complete.tableId());
+                writeEnum(writer, complete.state());
+            }
+            case MapCommand.CompletePurge complete -> {
+                writeEnum(writer, CommandType.COMPLETE_PURGE);
+                writer.writeVarint(complete.tableId());
+            }
+            case MapCommand.PublishTables publish -> {
+                writeEnum(writer, CommandType.PUBLISH_TABLES);
+                writeList(writer, publish.publications(), MapCommandCodec::writePublication);
+            }
+            case MapCommand.AddAccessKey add -> {
+                writeEnum(writer, CommandType.ADD_ACCESS_KEY);
+                ClusterMapCodec.writeAccessKey(writer, add.accessKey());
+            }
+            case MapCommand.RevokeAccessKey revoke -> {
+                writeEnum(writer, CommandType.REVOKE_ACCESS_KEY);
+                writeString(writer, revoke.id());
+            }
+            case MapCommand.AddNode add -> {
+                writeEnum(writer, CommandType.ADD_NODE);
+                ClusterMapCodec.writeMember(writer, add.member());
+            }
+            case MapCommand.RemoveNode remove -> {
+                writeEnum(writer, CommandType.REMOVE_NODE);
+                writeString(writer, remove.name());
+                writeNullable(writer, remove.member(), ClusterMapCodec::writeMember);
+            }
+            case MapCommand.UpdateSite update -> {
+                writeEnum(writer, CommandType.UPDATE_SITE);
+                writeString(writer, update.name());
+                writeNullable(writer, update.leaderPriority(), ByteWriter::writeInt);
+                writeNullable(writer, update.capacity(), ByteWriter::writeInt);
+            }
+        }
+    }
+
+    private static MapCommand readCommand(ByteReader reader) {
+        return switch (reader.readEnum(CommandType.values())) {
+            case RECORD_CALL -> new MapCommand.RecordCall();
+            case CREATE_TABLE -> new MapCommand.CreateTable(ClusterMapCodec.readTable(reader));
+            case UPDATE_TABLE -> new MapCommand.UpdateTable(readString(reader), readUuid(reader), readUpdate(reader));
+            case DELETE_TABLE -> new MapCommand.DeleteTable(readString(reader), readUuid(reader));
+            case UNDELETE_TABLE -> new MapCommand.UndeleteTable(readString(reader), readUuid(reader));
+            case PURGE_TABLE -> new MapCommand.PurgeTable(readString(reader), readUuid(reader));
+            case COMPLETE_TRANSITION ->
+                new MapCommand.CompleteTransition(
+                        readString(reader), readUuid(reader), reader.readEnum(TableDefinition.State.values()));
+            case COMPLETE_PURGE -> new MapCommand.CompletePurge(reader.readVarint());
+            case PUBLISH_TABLES -> new MapCommand.PublishTables(readList(reader, MapCommandCodec::readPublication));
+            case ADD_ACCESS_KEY -> new MapCommand.AddAccessKey(ClusterMapCodec.readAccessKey(reader));
+            case REVOKE_ACCESS_KEY -> new MapCommand.RevokeAccessKey(readString(reader));
+            case ADD_NODE -> new MapCommand.AddNode(ClusterMapCodec.readMember(reader));
+            case REMOVE_NODE ->
+                new MapCommand.RemoveNode(readString(reader), readNullable(reader, ClusterMapCodec::readMember));
+            case UPDATE_SITE ->
+                new MapCommand.UpdateSite(
+                        readString(reader),
+                        readNullable(reader, ByteReader::readInt),
+                        readNullable(reader, ByteReader::readInt));
+        };
+    }
+
+    private static void writeUpdate(ByteWriter writer, TableUpdate update) {
+        switch (update) {
+            case TableUpdate.Settings settings -> {
+                writeEnum(writer, UpdateType.SETTINGS);
+                writeNullable(writer, settings.deletionProtected(), ByteWriter::writeBoolean);
+                writeNullable(writer, settings.conflictMode(), MapCommandCodec::writeEnum);
+                writeNullable(writer, settings.requiresInvocationId(), ByteWriter::writeBoolean);
+                writeNullable(writer, settings.warmReadUnits(), ByteWriter::writeInt);
+                writeNullable(writer, settings.warmWriteUnits(), ByteWriter::writeInt);
+            }
+            case TableUpdate.TimeToLive timeToLive -> {
+                writeEnum(writer, UpdateType.TIME_TO_LIVE);
+                writeString(writer.writeBoolean(timeToLive.enabled()), timeToLive.attributeName());
+            }
+            case TableUpdate.Tags tags -> {
+                writeEnum(writer, UpdateType.TAGS);
+                ClusterMapCodec.writeTags(writer, tags.addedTags());
+                writeList(writer, tags.removedKeys(), ClusterMapCodec::writeString);
+            }
+        }
+    }
+
+    private static TableUpdate readUpdate(ByteReader reader) {
+        return switch (reader.readEnum(UpdateType.values())) {
+            case SETTINGS ->
+                new TableUpdate.Settings(
+                        readNullable(reader, ByteReader::readBoolean),
+                        readNullable(reader, source -> source.readEnum(ConflictMode.values())),
+                        readNullable(reader, ByteReader::readBoolean),
+                        readNullable(reader, ByteReader::readInt),
+                        readNullable(reader, ByteReader::readInt));
+            case TIME_TO_LIVE -> new TableUpdate.TimeToLive(reader.readBoolean(), readString(reader));
+            case TAGS ->
+                new TableUpdate.Tags(ClusterMapCodec.readTags(reader), readList(reader, ClusterMapCodec::readString));
+        };
+    }
+
+    private static void writePublication(ByteWriter writer, TablePublication publication) {
+        writeString(writer, publication.stagingName());
+        writeNullable(writer, publication.stagingTableId(), MapCommandCodec::writeUuid);
+        writeString(writer, publication.name());
+        writer.writeBoolean(publication.deletionProtected());
+        writeNullable(writer, publication.timeToLiveAttribute(), ClusterMapCodec::writeString);
+        writeEnum(writer, publication.conflictMode());
+        writeNullable(writer, publication.sourceTableId(), MapCommandCodec::writeUuid);
+        writer.writeVarint(publication.epoch());
+    }
+
+    private static TablePublication readPublication(ByteReader reader) {
+        return new TablePublication(
+                readString(reader),
+                readNullable(reader, MapCommandCodec::readUuid),
+                readString(reader),
+                reader.readBoolean(),
+                readNullable(reader, ClusterMapCodec::readString),
+                reader.readEnum(ConflictMode.values()),
+                readNullable(reader, MapCommandCodec::readUuid),
+                reader.readVarint());
+    }
+
+    private static void writeTarget(ByteWriter writer, CommandType type, String tableName, UUID tableId) {
+        writeEnum(writer, type);
+        writeString(writer, tableName);
+        writeUuid(writer, tableId);
+    }
+
+    private static void writeUuid(ByteWriter writer, UUID uuid) {
+        writer.writeLong(uuid.getMostSignificantBits()).writeLong(uuid.getLeastSignificantBits());
+    }
+
+    private static UUID readUuid(ByteReader reader) {
+        return new UUID(reader.readLong(), reader.readLong());
+    }
+
+    private static void writeEnum(ByteWriter writer, Enum<?> constant) {
+        writer.writeByte(constant.ordinal());
+    }
+
+    private static <T> void writeNullable(ByteWriter writer, @Nullable T value, BiConsumer<ByteWriter, T> writeValue) {
+        writer.writeBoolean(value != null);
+        if (value != null) {
+            writeValue.accept(writer, value);
+        }
+    }
+
+    private static <T> @Nullable T readNullable(ByteReader reader, Function<ByteReader, T> readValue) {
+        return reader.readBoolean() ? readValue.apply(reader) : null;
+    }
+}

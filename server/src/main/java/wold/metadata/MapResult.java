@@ -1,0 +1,15 @@
+package wold.metadata;
+
+import org.jspecify.annotations.Nullable;
+import wold.item.TableDefinition;
+
+/**
+ * The result of a {@link MapCommand}.
+ *
+ * @param clusterMillis no earlier than its evaluation
+ * @param table the table directly after its successful creation or update, otherwise null
+ */
+public record MapResult(
+        MapStatus status, long clusterMillis, @Nullable TableDefinition table) {
+    static final MapResult UNAVAILABLE = new MapResult(MapStatus.UNAVAILABLE, 0, null);
+}

@@ -1,0 +1,73 @@
+package wold.metadata;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import wold.item.ConflictMode;
+import wold.item.TableDefinition;
+import wold.item.TableOptions;
+
+/** A change of an existing table's settings. */
+public sealed interface TableUpdate {
+    TableDefinition applyTo(TableDefinition table);
+
+    /** A null component leaves its property unchanged. */
+    record Settings(
+            @Nullable Boolean deletionProtected,
+            @Nullable ConflictMode conflictMode,
+            @Nullable Boolean requiresInvocationId,
+            @Nullable Integer warmReadUnits,
+            @Nullable Integer warmWriteUnits)
+            implements TableUpdate {
+        @Override
+        public TableDefinition applyTo(TableDefinition table) {
+            TableOptions options = table.options();
+            return table.withSettings(
+                            Objects.requireNonNullElse(deletionProtected, table.deletionProtected()),
+                            table.timeToLiveAttribute(),
+                            Objects.requireNonNullElse(conflictMode, table.conflictMode()))
+                    .withOptions(new TableOptions(
+                            options.tags(),
+                            Objects.requireNonNullElse(requiresInvocationId, options.requiresInvocationId()),
+                            new TableOptions.WarmThroughput(
+                                    Objects.requireNonNullElse(
+                                            warmReadUnits,
+                                            options.warmThroughput().readUnits()),
+                                    Objects.requireNonNullElse(
+                                            warmWriteUnits,
+                                            options.warmThroughput().writeUnits()))));
+        }
+    }
+
+    record TimeToLive(boolean enabled, String attributeName) implements TableUpdate {
+        /** Replacing or disabling another attribute than the one named is more likely a mistake than intended. */
+        public boolean appliesTo(TableDefinition table) {
+            return table.timeToLiveAttribute() == null || attributeName.equals(table.timeToLiveAttribute());
+        }
+
+        @Override
+        public TableDefinition applyTo(TableDefinition table) {
+            return appliesTo(table)
+                    ? table.withSettings(
+                            table.deletionProtected(), enabled ? attributeName : null, table.conflictMode())
+                    : table;
+        }
+    }
+
+    /** Changes nothing if the table would have over {@link #MAX_TAG_COUNT} tags. */
+    record Tags(Map<String, String> addedTags, List<String> removedKeys) implements TableUpdate {
+        public static final int MAX_TAG_COUNT = 50;
+
+        @Override
+        public TableDefinition applyTo(TableDefinition table) {
+            var tags = new HashMap<>(table.options().tags());
+            tags.putAll(addedTags);
+            removedKeys.forEach(tags::remove);
+            return tags.size() > MAX_TAG_COUNT
+                    ? table
+                    : table.withOptions(table.options().withTags(tags));
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package wold.placement;
+
+import java.util.function.LongSupplier;
+import wold.catalog.CatalogChanges;
+import wold.metadata.ClusterMap;
+import wold.metadata.ControlContext;
+import wold.metadata.MapChange.Outcome;
+import wold.metadata.MapCommand;
+import wold.metadata.MapRequest;
+
+/** Passes each {@link MapCommand} to its rule. */
+record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis) {
+    Outcome executeCommand(ClusterMap map, MapRequest request) {
+        var catalog = new CatalogChanges(context, request.requester(), clusterMillis.getAsLong());
+        return switch (request.command()) {
+            case MapCommand.RecordCall _ -> Outcome.accept(map);
+            case MapCommand.CreateTable create -> catalog.createTable(map, create.definition());
+            case MapCommand.UpdateTable update ->
+                catalog.updateTable(map, update.name(), update.tableId(), update.update());
+            case MapCommand.DeleteTable delete -> catalog.markDeleting(map, delete.name(), delete.tableId());
+            case MapCommand.UndeleteTable undelete -> catalog.markUndeleting(map, undelete.name(), undelete.tableId());
+            case MapCommand.PurgeTable purge -> catalog.markPurging(map, purge.name(), purge.tableId());
+            case MapCommand.CompleteTransition complete ->
+                Outcome.accept(catalog.completeTransition(map, complete.name(), complete.tableId(), complete.state()));
+            case MapCommand.CompletePurge complete ->
+                Outcome.accept(map.withDeletedTables(map.deletedTables().withoutTable(complete.tableId())));
+            case MapCommand.PublishTables publish -> catalog.renameTables(map, publish.publications());
+            case MapCommand.AddAccessKey add -> catalog.addAccessKey(map, add.accessKey());
+            case MapCommand.RevokeAccessKey revoke -> catalog.revokeAccessKey(map, revoke.id());
+            case MapCommand.AddNode add -> MembershipChanges.addNode(map, add.member());
+            case MapCommand.RemoveNode remove -> MembershipChanges.removeNode(map, remove.name(), remove.member());
+            case MapCommand.UpdateSite update -> MembershipChanges.updateSite(map, update);
+        };
+    }
+}

@@ -1,0 +1,56 @@
+package wold.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import wold.item.ConflictMode;
+import wold.item.TableDefinition;
+import wold.routing.Member;
+
+class MapCommandCodecTest {
+    @Test
+    void decodesEveryCommand() {
+        var id = new UUID(-1, 2);
+        var key = new AccessKey("id", "secret", true, false);
+        var member = new Member(7, "a7", "a", "host:1", "http://host:2", true);
+        var table = new TableDefinition(
+                0,
+                "orders",
+                new TableDefinition.KeyAttribute("k", TableDefinition.KeyType.S),
+                null,
+                5,
+                true,
+                "t",
+                false,
+                ConflictMode.PIPELINED);
+        List<MapCommand> commands = List.of(
+                new MapCommand.RecordCall(),
+                new MapCommand.CreateTable(table),
+                new MapCommand.UpdateTable(
+                        "orders", id, new TableUpdate.Settings(true, ConflictMode.PIPELINED, null, 3, 4)),
+                new MapCommand.UpdateTable("orders", id, new TableUpdate.TimeToLive(true, "t")),
+                new MapCommand.UpdateTable("orders", id, new TableUpdate.Tags(Map.of("a", "b"), List.of("c"))),
+                new MapCommand.DeleteTable("orders", id),
+                new MapCommand.UndeleteTable("orders", id),
+                new MapCommand.PurgeTable("orders", id),
+                new MapCommand.CompleteTransition("orders", id, TableDefinition.State.UNDELETING),
+                new MapCommand.CompletePurge(9),
+                new MapCommand.PublishTables(List.of(new TablePublication(
+                        "staging", id, "orders", true, "t", ConflictMode.PIPELINED, new UUID(3, 4), 6))),
+                new MapCommand.AddAccessKey(key),
+                new MapCommand.RevokeAccessKey("id"),
+                new MapCommand.AddNode(member),
+                new MapCommand.RemoveNode("a7", member),
+                new MapCommand.UpdateSite("a", null, 50));
+
+        assertThat(commands).<Class<?>>map(Object::getClass).containsOnly(MapCommand.class.getPermittedSubclasses());
+        for (MapCommand command : commands) {
+            var request = new MapRequest(-5, new Requester(key, 1, -1, 3, true), command, List.of(8L, -9L));
+            assertThat(MapCommandCodec.decodeRequest(MapCommandCodec.encodeRequest(request)))
+                    .isEqualTo(request);
+        }
+    }
+}
