@@ -292,7 +292,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [H70](bugs/h70-liveness-check-conflicts.md): The simulator's last writes conflicted with each other.
 - [H71](bugs/h71-attempt-throttles-itself.md): A transaction was throttled by its own memory, at every resend.
 - [H72](bugs/h72-transfer-loses-answers.md): A planned transfer answered applied writes with status 500.
-- [H73](bugs/h73-unchanged-updates.md): Table updates that change nothing starved other changes of the map (partly fixed).
+- [H73](bugs/h73-unchanged-updates.md): Table updates that change nothing starved other changes of the map.
 - [H74](bugs/h74-port-collision.md): Two temporary clusters could get the same port.
 - [H75](bugs/h75-replay-without-outcome.md): A gateway ignored the leader's answer to the replay of a token whose table was deleted.
 - [H76](bugs/h76-recover-under-writes.md): `cluster recover` failed while clients kept writing.

@@ -1,4 +1,4 @@
-# H73: table updates that change nothing starved other changes of the map (partly fixed)
+# H73: table updates that change nothing starved other changes of the map
 
 **Found by** the model tester of [L17's repairs](l17-stale-map-changes.md) (`noop_time_to_live_calls_starve_changes`).
 
@@ -35,3 +35,32 @@ update expression, whose result is limited to 400 KB, and a large cluster's map 
 **Limits,** found by the model tester of the fix (`map_call_rates`). The rate is measured by the clients' dates. With 12 clocks 5 s apart, 165 and 161 of 750 calls failed at
 50 per second, against none with one clock and 102 before the fix. With the profile `far`, 3 of 120 failed at 8 per second, and none before the fix. The fix stays, because
 no key change of 30 failed there, against 7 of 16.
+
+## One writer (0.4.0)
+
+**Fix.** Each change is a typed `MapCommand`, which the metadata group's leader evaluates. All waiting commands share one write, so no loops compete, and the recording windows are deleted.
+The write stays conditional on the version, which makes a deposed leader harmless. That also saves the read before it, unless the commands change nothing.
+
+A gateway retransmits a command across failovers. The map records each client request's id and result for 10 s, which exceeds the age at which a write is stale.
+A reply has only the sections that its gateway lacks. The executed calls and the deletions have their own sections, so a recorded call does not send the tables again.
+
+`MapContentionTest`, in simulated time, for 8 s with one key creation per second at the distant site:
+
+| loops | calls per second | status 500, before and after | p50 in ms | slowest call in ms | slowest creation in ms |
+| --- | --- | --- | --- | --- | --- |
+| 10 | 3 | 0, 0 | 171, 167 | 338, 232 | 341, 105 |
+| 10 | 100 | 0, 0 | 921, 179 | 2,362, 274 | 698, 139 |
+| 33 | 50 | 45 of 400, 0 | 1,524, 194 | 4,392, 278 | 773, 137 |
+
+The gains of the single writer and of the saved read were not measured separately.
+
+**Rejected on paper.** A control message to the leader has no fallback route or redirect. Sending a command at most once would answer every change during a failover with status 500.
+The ledger cannot deduplicate the commands, because a batch has one record.
+
+**A wrong guess.** The read seemed redundant, but its round trip had also placed a table's activation after the stamps of simultaneous requests.
+Three cases of `DelayedTableRequestTest` failed without it. The activation is now stamped 50 ms ahead.
+
+**Tests.** `answersFrequentCallsAtEveryLoopOfALargerCluster` passes. `MapCommandTest` retransmits a command to a new leader, and after a later change.
+
+**Limits.** The leader still logs the whole map for each batch, and a strong read such as that of `DescribeTable` still transfers all of it.
+The leader's loop compresses the map once more for each command that can enlarge it.
