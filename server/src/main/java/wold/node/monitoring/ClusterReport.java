@@ -36,8 +36,7 @@ public record ClusterReport(
         // A node of release 0.1.0 omits it.
         shedLeaderCountByNode = Objects.requireNonNullElse(shedLeaderCountByNode, Map.of());
         // Releases before 0.4.0 omit these.
-        ranges = Objects.requireNonNullElseGet(
-                ranges, () -> listRanges(ShardRanges.createEqual(preferredLeaderIds.size() - 1)));
+        ranges = Objects.requireNonNullElse(ranges, List.of());
         sites = Objects.requireNonNullElseGet(sites, () -> Topology.createDefaultSites(leaderSites));
     }
 
@@ -73,7 +72,11 @@ public record ClusterReport(
                 topology.getSiteEntries());
     }
 
+    /** A report without {@code ranges} is from a release whose ranges are equal. */
     public ShardRanges createRangeTable() {
+        if (ranges.isEmpty()) {
+            return ShardRanges.createEqual(preferredLeaderIds.size() - 1);
+        }
         Set<Integer> dataShards = ranges.stream().map(Range::shard).collect(Collectors.toSet());
         return new ShardRanges(
                 ranges.stream().mapToLong(Range::startHash).toArray(),

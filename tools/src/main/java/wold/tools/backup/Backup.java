@@ -65,7 +65,7 @@ final class Backup {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         ClusterReport placement = cluster.describeCluster();
         var throttle = new Throttle(Objects.requireNonNullElse(options.maxMibPerSecond, computeDefaultRate(placement)));
-        int[] shards = IntStream.range(0, placement.ranges().size())
+        int[] shards = IntStream.range(0, placement.createRangeTable().getDataShardCount())
                 .filter(shard -> shard % options.workerCount == options.workerIndex)
                 .toArray();
         List<TableSchema> earlierTables = fetchSchemas();

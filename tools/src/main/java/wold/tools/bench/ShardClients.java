@@ -70,7 +70,7 @@ public final class ShardClients implements AutoCloseable {
         this.generatorSites = generatorSites;
         this.role = role;
         ClusterReport placement = fetchPlacement();
-        shardCount = placement.ranges().size();
+        shardCount = placement.createRangeTable().getDataShardCount();
         ranges = placement.createRangeTable();
         ownedShards = IntStream.range(
                         generator.index() * shardCount / generator.count(),
