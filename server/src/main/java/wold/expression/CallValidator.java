@@ -23,8 +23,10 @@ final class CallValidator {
 
     private final ExpressionKind kind;
     private final Placeholders placeholders;
+    private final Dialect dialect;
 
-    CallValidator(ExpressionKind kind, Placeholders placeholders) {
+    CallValidator(ExpressionKind kind, Placeholders placeholders, Dialect dialect) {
+        this.dialect = dialect;
         this.kind = kind;
         this.placeholders = placeholders;
     }
@@ -82,14 +84,14 @@ final class CallValidator {
         requireTypes(new Call(call.opcode(), List.of(typeName)), EnumSet.of(S));
         if (typeName instanceof Constant(int valueIndex)) {
             placeholders.addCheck(new ValueCheck.TypeName(kind, valueIndex));
-        } else {
+        } else if (dialect != Dialect.LENIENT) {
             throw kind.createError(ValueCheck.formatTypeError(call.opcode(), "document path"));
         }
     }
 
     private void checkListAppend(Call call) {
         for (SyntaxNode argument : call.arguments()) {
-            if (argument instanceof Call inner && inner.opcode() == Opcode.LIST_APPEND) {
+            if (argument instanceof Call inner && inner.opcode() == Opcode.LIST_APPEND && dialect != Dialect.LENIENT) {
                 throw kind.createError(formatMisuse(inner));
             }
         }

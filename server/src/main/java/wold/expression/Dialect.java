@@ -4,5 +4,7 @@ package wold.expression;
 public enum Dialect {
     STANDARD,
     /** Generated from legacy parameters, whose own limits replace those on bytes and operators. */
-    TRANSLATED
+    TRANSLATED,
+    /** Without the rules that an earlier release lacked. Such a program only identifies an outcome in the ledger. */
+    LENIENT
 }

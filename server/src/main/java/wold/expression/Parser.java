@@ -62,7 +62,7 @@ final class Parser {
         this.kind = kind;
         this.lexer = new Lexer(kind, text);
         this.placeholders = placeholders;
-        this.validator = new CallValidator(kind, placeholders);
+        this.validator = new CallValidator(kind, placeholders, dialect);
     }
 
     /** Returns every path parsed so far. */
@@ -250,7 +250,7 @@ final class Parser {
             throw lexer.createSyntaxError();
         }
         String word = lexer.advanceToken();
-        if (ReservedWords.isReserved(word)) {
+        if (ReservedWords.isReserved(word) && !(dialect == Dialect.LENIENT && word.equalsIgnoreCase("VOID"))) {
             throw kind.createError("Attribute name is a reserved keyword; reserved keyword: " + word);
         }
         return Value.ofString(word);

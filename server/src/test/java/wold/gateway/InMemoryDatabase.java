@@ -77,6 +77,11 @@ public class InMemoryDatabase implements Database {
     }
 
     @Override
+    public void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback) {
+        answer(callback, Result.Absent::new);
+    }
+
+    @Override
     public void writeItem(WriteId requestId, Operation operation, Consumer<Result> callback) {
         requestIds.add(requestId == null ? null : requestId.digest());
         operations.add(operation);

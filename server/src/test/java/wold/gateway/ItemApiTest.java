@@ -235,6 +235,18 @@ class ItemApiTest {
                 .isEqualTo("ResourceNotFoundException");
     }
 
+    @Test
+    void replaysPlainWriteThatOnlyAnEarlierReleaseAccepts() {
+        String update = "{'TableName':'accounts','Key':" + KEY
+                + ",'UpdateExpression':'SET a = list_append(list_append(a, b), c)'}";
+        fixture.invocationId = "call-1";
+        assertThat(fixture.call("UpdateItem", update).getErrorType()).isEqualTo("ValidationException");
+
+        fixture.database.scriptedResults.add(new Result.Written(null, null));
+        assertThat(fixture.call("UpdateItem", update).getText()).isEqualTo("{}");
+        assertThat(fixture.database.operations).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource(
             quoteCharacter = '"',

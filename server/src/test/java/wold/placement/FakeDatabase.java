@@ -150,6 +150,11 @@ final class FakeDatabase implements Database {
     }
 
     @Override
+    public void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void scheduleResend(int delayMillis, Runnable resend) {
         throw new UnsupportedOperationException();
     }

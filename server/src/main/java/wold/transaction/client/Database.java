@@ -58,6 +58,9 @@ public interface Database {
     /** Records a cancellation with {@code reasons}, unless the token has an outcome or an attempt. Answers like {@link #writeTransaction}. */
     void rejectTransaction(Digest token, Digest payload, List<Reason> reasons, Consumer<Result> callback);
 
+    /** Answers with the recorded result of {@link #writeItem} for these arguments, or with Absent. */
+    void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback);
+
     /**
      * Writes one item. Answers Written, Cancelled with one reason, or Unknown.
      *

@@ -90,6 +90,11 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
+    public void lookUpWrite(WriteId requestId, Operation operation, Consumer<Result> callback) {
+        routeRequest(new Request.Write(requestId, operation, 0, true, resendContext), callback);
+    }
+
+    @Override
     public void writeItem(@Nullable WriteId requestId, Operation operation, Consumer<Result> callback) {
         routeRequest(new Request.Write(requestId, operation, requests.getRoundTripMillis(), resendContext), callback);
     }

@@ -126,6 +126,10 @@ public final class PlainWriter {
                 }
             }
 
+            if (write.isLookup()) {
+                leader.replyAfterConfirmation(caller, new Result.Absent());
+                return;
+            }
             if (freeKey == null) {
                 leader.replyAfterCommit(caller, new Result.Mismatch());
                 return;

@@ -31,8 +31,19 @@ public sealed interface Request {
 
     record Revoke(Digest token, ResendContext resendContext) implements Request {}
 
-    record Write(@Nullable WriteId requestId, Operation operation, int roundTripMillis, ResendContext resendContext)
-            implements Request {}
+    /** With {@code isLookup}, a write without an outcome is answered with Absent and not evaluated. */
+    record Write(
+            @Nullable WriteId requestId,
+            Operation operation,
+            int roundTripMillis,
+            boolean isLookup,
+            ResendContext resendContext)
+            implements Request {
+        public Write(
+                @Nullable WriteId requestId, Operation operation, int roundTripMillis, ResendContext resendContext) {
+            this(requestId, operation, roundTripMillis, false, resendContext);
+        }
+    }
 
     record DropTable(int tableId) implements Request {}
 

@@ -59,7 +59,7 @@ final class RequestCodec {
                     write.requestId().writeTo(writer);
                 }
                 FieldCodec.writeOperation(writer, write.operation());
-                writer.writeVarint(write.roundTripMillis());
+                writer.writeVarint(write.roundTripMillis()).writeBoolean(write.isLookup());
                 write.resendContext().writeTo(writer);
             }
             case Request.SetTableHidden(int tableId, boolean isHidden, long mapVersion) ->
@@ -117,6 +117,7 @@ final class RequestCodec {
                         reader.readBoolean() ? WriteId.readFrom(reader) : null,
                         FieldCodec.readOperation(reader),
                         reader.readVarint(),
+                        reader.readBoolean(),
                         ResendContext.readFrom(reader));
             case SET_TABLE_HIDDEN ->
                 new Request.SetTableHidden(reader.readVarint(), reader.readBoolean(), reader.readVarlong());

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.codec.ByteWriter;
+import wold.expression.Dialect;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
 import wold.gateway.api.RequestDigests;
@@ -31,6 +32,7 @@ import wold.simulation.SimulatedNetwork;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /** A token's answers through the API while its table is deleted, created again, or outdated at the gateway. */
 class TokenSchemaTest {
@@ -165,13 +167,23 @@ class TokenSchemaTest {
                 .hasToString("{\"n\":{\"N\":\"30\"}}");
     }
 
-    @Test
-    void replaysCommitOfTheFirstRelease() {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SET l = list_append(list_append(l, l), l) | attribute_exists(k)
+            REMOVE l | NOT attribute_type(k, l)
+            REMOVE void | attribute_exists(k)
+            """)
+    void replaysCommitThatOnlyAnEarlierReleaseAccepts(String update, String condition) {
         createTable("k", "N", null);
-        String action = "{'Update':{'TableName':'orders','Key':{'k':{'N':'1'}},'UpdateExpression':'REMOVE a'}}";
+        api.sendRequest("PutItem", "{'TableName':'orders','Item':{'k':{'N':'1'},'l':{'L':[]}}}");
+        String action =
+                "{'Update':{'TableName':'orders','Key':{'k':{'N':'1'}},'UpdateExpression':'%s','ConditionExpression':'%s'}}"
+                        .formatted(update, condition);
+        assertThat(getErrorType(sendTransaction(action))).isEqualTo("ValidationException");
+        assertThat(getStatus()).isEqualTo("NOT_FOUND");
 
         // The entry that release 0.1.0 records.
-        List<Operation> operations = List.of(compileUpdate("REMOVE a"));
+        List<Operation> operations = List.of(compileLeniently(update, condition));
         Digest payload = Operation.computeDigest(operations, new ByteWriter(0));
         assertThat(callDatabase((database, answer) -> database.writeTransaction(
                         new RequestDigests().digestToken("order-1"), payload, operations, answer)))
@@ -187,7 +199,7 @@ class TokenSchemaTest {
             withExceptions = AssertionError.class)
     void replaysCommitOfTheFirstReleaseWhoseTableLeftNoDefinition() {
         createTable("k", "N", null);
-        List<Operation> operations = List.of(compileUpdate("REMOVE a"));
+        List<Operation> operations = List.of(compileLeniently("REMOVE a", null));
         Digest payload = Operation.computeDigest(operations, new ByteWriter(0));
         callDatabase((database, answer) ->
                 database.writeTransaction(new RequestDigests().digestToken("order-1"), payload, operations, answer));
@@ -196,6 +208,21 @@ class TokenSchemaTest {
         deleteTable();
 
         assertThat(sendTransaction(action)).hasToString("{}");
+    }
+
+    @Test
+    void looksUpPlainWriteWithoutApplyingIt() {
+        createTable("k", "N", null);
+        var id = new WriteId(new Digest(1, 2), 0);
+        Operation update = compileLeniently("SET copied = k", null);
+
+        assertThat(callDatabase((database, answer) -> database.lookUpWrite(id, update, answer)))
+                .isInstanceOf(Result.Absent.class);
+        api.sendRequest("PutItem", "{" + ITEM + "}");
+        assertThat(callDatabase((database, answer) -> database.writeItem(id, update, answer)))
+                .isInstanceOf(Result.Written.class);
+        assertThat(callDatabase((database, answer) -> database.lookUpWrite(id, update, answer)))
+                .isInstanceOf(Result.Written.class);
     }
 
     @Test
@@ -250,9 +277,11 @@ class TokenSchemaTest {
                         .formatted(schema, definitions));
     }
 
-    private Operation compileUpdate(String update) {
-        WriteAction action =
-                WriteAction.createUpdate(Items.encode(Map.of("k", 1))).setUpdate(update);
+    private Operation compileLeniently(String update, String condition) {
+        WriteAction action = WriteAction.createUpdate(Items.encode(Map.of("k", 1)))
+                .setUpdate(update)
+                .setCondition(condition)
+                .setDialect(Dialect.LENIENT);
         var schema = new KeySchema(getTable());
         return new Operation(action.encodeKey(schema), new ExpressionCompiler().compileWrite(schema, action));
     }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.catalog.Catalog;
 import wold.codec.ByteWriter;
+import wold.expression.Dialect;
+import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
 import wold.expression.WritePrograms;
 import wold.gateway.api.ApiContext;
@@ -116,10 +118,25 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
             // An error that does not depend on the table is thrown again here.
             WriteAction unbound = ItemWrite.createAction(action.kind(), action.parameters(), unboundActions.length);
             String tableName = call.getContext().tables().resolveName(action.parameters().tableName);
-            byte[] program = call.getContext().compiler().compileWrite(null, unbound);
+            byte[] program = compileWithoutTable(unbound);
             unboundActions[index] = new UnboundAction(
                     tableName, program, WritePrograms.hasAttributes(program) ? null : unbound.getAttributes());
             recordRejection(index, e);
+        }
+    }
+
+    /** Throws only if no release accepts {@code action}, so that no token can have an outcome for it. */
+    private byte[] compileWithoutTable(WriteAction action) {
+        ExpressionCompiler compiler = call.getContext().compiler();
+        try {
+            return compiler.compileWrite(null, action);
+        } catch (ValidationException invalid) {
+            rejectAsInvalid(invalid);
+            try {
+                return compiler.compileWrite(null, action.setDialect(Dialect.LENIENT));
+            } catch (ValidationException _) {
+                throw invalid;
+            }
         }
     }
 

@@ -3,9 +3,12 @@ package wold.gateway.api.item;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import wold.expression.Dialect;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WritePrograms;
 import wold.gateway.api.ApiContext;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameter;
@@ -16,16 +19,23 @@ import wold.gateway.json.JsonReader;
 import wold.item.Items;
 import wold.item.ScalarList;
 import wold.item.TableDefinition;
+import wold.item.ValidationException;
 import wold.item.Value;
+import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.WriteId;
 
 /** PutItem, UpdateItem and DeleteItem. */
 public final class WriteItemRequest implements Runnable {
     private final Call call;
     private final Body body;
 
-    record Body(ItemWrite write, ConsumedCapacity.Detail capacityDetail) {}
+    /** With a {@code rejection}, only an earlier release accepts the write, and it can only be replayed. */
+    record Body(
+            ItemWrite write,
+            ConsumedCapacity.Detail capacityDetail,
+            @Nullable Response rejection) {}
 
     /** After a match, the write's action has markers for values. Only its expressions and options are used. */
     record Syntax(WriteKind kind, Set<Parameter> allowed) implements RequestPatterns.Syntax<Body> {
@@ -38,18 +48,33 @@ public final class WriteItemRequest implements Runnable {
         public RequestPatterns.@Nullable Statement<Body> compileStatement(
                 ApiContext context, JsonReader json, ScalarList markers) {
             Body body = readBody(context, json);
+            if (body.rejection() != null) {
+                return null;
+            }
 
             ItemWrite write = body.write();
             return write.createStatement(
                     context,
                     markers,
-                    operation ->
-                            new Body(new ItemWrite(write.schema(), write.action(), operation), body.capacityDetail()));
+                    operation -> new Body(
+                            new ItemWrite(write.schema(), write.action(), operation), body.capacityDetail(), null));
         }
 
         private Body readBody(ApiContext context, JsonReader json) {
             Parameters parameters = Parameters.readObject(json, allowed);
-            return new Body(ItemWrite.compile(context, kind, parameters, 1), parameters.capacityDetail);
+            try {
+                return new Body(ItemWrite.compile(context, kind, parameters, 1), parameters.capacityDetail, null);
+            } catch (ValidationException invalid) {
+                parameters.dialect = Dialect.LENIENT;
+                try {
+                    return new Body(
+                            ItemWrite.compile(context, kind, parameters, 1),
+                            parameters.capacityDetail,
+                            ApiError.VALIDATION.toResponse(invalid.getMessage()));
+                } catch (ApiException | ValidationException _) {
+                    throw invalid;
+                }
+            }
         }
     }
 
@@ -68,13 +93,22 @@ public final class WriteItemRequest implements Runnable {
             WritePrograms.requireOldItemSize(operation.program());
         }
         TableDefinition table = body.write().schema().getTable();
-        call.getDatabase(List.of(table.history().restorePoint()))
-                .writeItem(call.createRequestId(table, operation.key()), operation, this::handleResult);
+        Database database = call.getDatabase(List.of(table.history().restorePoint()));
+        WriteId requestId = call.createRequestId(table, operation.key());
+        if (body.rejection() == null) {
+            database.writeItem(requestId, operation, this::handleResult);
+        } else if (requestId == null) {
+            call.sendResponse(body.rejection());
+        } else {
+            database.lookUpWrite(requestId, operation, this::handleResult);
+        }
     }
 
     private void handleResult(Result result) {
         if (result instanceof Result.Written written) {
             respondWithAttributes(written);
+        } else if (result instanceof Result.Absent && body.rejection() != null) {
+            call.sendResponse(body.rejection());
 
         } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
             call.sendResponse(Cancellations.describeWrite(cancelled));
