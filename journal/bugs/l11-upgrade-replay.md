@@ -24,5 +24,5 @@ the outcome in the first and a mismatch in the second. Likewise nothing stored s
 A deleted table's definition now [stays in the map](../undelete.md) for a day, so the separate list of 0.1.0's tables is deleted. `UpgradeTest` still deletes such a table and resends its token.
 The limit above became an upgrade step: no table is deleted in the 22 minutes before an upgrade. The expected failure shows what happens without it.
 
-The lenient compilation and the lookup request for plain writes are deleted with their three tests, since they served only requests that no current release accepts.
-Such a resend gets `ValidationException` and applies nothing, so `operator/upgrade_replay_refused` no longer passes. `TokenSchemaTest.replaysCommitOfTheFirstRelease` keeps the check of the old digest.
+**Failed attempt.** The lenient compilation and the lookup of plain writes were deleted too, as code for old programs. The resend of a committed token then got `ValidationException` again
+(`operator/upgrade_replay_refused`), which is a wrong answer about stored data. Both are restored with their tests, and both scripts pass.
