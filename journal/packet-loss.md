@@ -1,0 +1,53 @@
+# Packet loss between sites
+
+**Problem.** Each loop had one TCP connection to a peer. At 20,000 purchases/s it carries 80 Mbit/s, and with Reno at 0.1% loss it carried 10.
+An unprivileged user on Debian cannot choose BBR.
+
+## Options
+
+One node per site with one loop and TLS, round trips of 40, 60 and 80 ms, and 1,500-byte packets, with delay and loss below TCP.
+Each cell is one run of 12 to 20 s at 20,000 purchases/s on a busy machine: the share on time, p50 and p99 in ms.
+
+| design | no loss | 0.1% | 1% | late hot purchases per second at 1%, of about 400 |
+| --- | --- | --- | --- | --- |
+| One Reno connection (f33c1e6) | 98.4%, 79, 233 | 5.6% | not run | |
+| One BBR connection (f33c1e6) | 99.99%, 60, 162 | 99.84%, 94, 305 | 96.5%, 161, 791 | 172 |
+| One stream of Netty's QUIC, with BBR | 100%, 51, 140 | 98.6%, 71, 275 | 65.7%, 341, over 5,000 | 292 |
+| Stripes with parity, opened at the onset | | | 86.7%, 120, 315 | 70 |
+
+- **BBR fixes the window, but not head-of-line blocking.** At 1%, three packets are lost per round trip, so the link always waits for one.
+- **QUIC blocks in the same way.** A follower's loop took 0.51 cores without loss, against 0.43 with TCP. It also needs UDP in firewalls. One stream per shard was not built.
+  The prototype is the commit "Prototype QUIC between sites", which is reverted. It was measured before the stripes existed.
+- **Stripes that open at the onset come too late.** Of 32,076 late purchases, all but about 100 fell in the first 3 s, during 700 handshakes and the compilation of cold code.
+- **One connection per shard** was rejected on paper: the shard count would limit the bandwidth, and each flush would write to every connection.
+
+## Design
+
+A frame goes to the primary connection if it fits the free congestion window, which `TCP_INFO` reports, and the link is not lossy. Otherwise it is cut into pieces for
+additional connections, the stripes. That also covers slow start after an idle period.
+
+- A stripe has one piece in flight, which is smaller than Reno's usual window at the measured loss. So a loss delays only that piece.
+- Reed-Solomon parity replaces delayed pieces. TCP still retransmits everything, and the receiver restores the order, so no protocol changed.
+- A healthy link opens its stripes in advance, and sends one block with parity per 1,000 packets.
+- The stripe count is the congestion window. It shrinks at 25 ms of queueing or 10% of retransmissions, and parity then stops for 10 s.
+- A peer whose probes need 20% of retransmissions is cut off until they fall to 5%.
+
+## Each change
+
+| change | before | after |
+| --- | --- | --- |
+| Search for an idle stripe from the oldest, dial as many as the backlog needs, and copy a piece that exceeds the primary's window | 37% on time at 0.1% and 20,000/s | 99.996% at 12,000/s; the rates differ |
+| Small frames wait 2 ms to share a block | 103 Mbit/s at 1% and 12,000/s | 84; 57 without loss |
+| Stripes open in advance | 86.7% at a sudden 1% and 20,000/s | 99.99% at 12,000/s; the rates differ |
+
+A test on real sockets found that the sender did not count the frames written before the handshake, so the receiver discarded later blocks.
+
+## Limits
+
+- **1% loss misses its target of 99% at higher rates.** In one run each of `scripts/benchmark-events`, 88.5% were on time with one node per site at 25,000/s (p50 137 ms),
+  and 98.4% with four at 50,000/s. The cause was not profiled. The likely one is the loop's CPU: it writes each piece of three packets itself, and was 92% busy at 20,000/s.
+  The next steps are to write pieces on a link thread, to batch those writes with io_uring, and to vectorize the parity.
+- **Parity needs bandwidth.** A cap of 60 Mbit/s for a load of 57 left 99.995% on time, against 100% for f33c1e6. Directly after 1% loss, an earlier build had 77% under that cap.
+- **Snapshots use one connection,** so that they take no bandwidth from commits. Under loss they are as slow as before.
+- **Links that carry only probes** see too few packets to detect 1% loss, and their nodes suspect each other briefly a few times a minute.
+- **Nodes with the same host use no stripes,** so local clusters do not run this code.
