@@ -50,7 +50,7 @@ public class LedgerCost {
     /** Returns how many lookups would read the disk. */
     static int runBatch(TokenLedger ledger, long[] tokens, SplittableRandom random, long clockMillis) {
         long nowSeconds = 1_800_000_000 + clockMillis / 1000;
-        ledger.setDateLimitSeconds(nowSeconds - 300);
+        ledger.setDateLimitSeconds(nowSeconds - 300, nowSeconds + 600);
         ledger.advanceClock(clockMillis);
         for (int index = 0; index < tokens.length; index++) {
             tokens[index] = random.nextLong();

@@ -22,7 +22,12 @@ public interface Catalog {
     int getDeletionCount();
 
     /** Returns a time that clocks in two sites have passed, by their last readings, or 0 without a reading of another site. */
-    long getMedianWallMillis();
+    default long getMedianWallMillis() {
+        return getMedianWallMillis(0);
+    }
+
+    /** Returns the time from the lower to the upper median that is nearest to {@code preferredMillis}. They differ if only two sites are known. */
+    long getMedianWallMillis(long preferredMillis);
 
     /** Lowers each shard's date floor that is ahead of both the sites' median clock and the requester's date. */
     void resetDateFloors(Consumer<MapStatus> callback);

@@ -73,8 +73,8 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public long getMedianWallMillis() {
-        return siteClocks.getMedianWallMillis();
+    public long getMedianWallMillis(long preferredMillis) {
+        return siteClocks.getMedianWallMillis(preferredMillis);
     }
 
     @Override

@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import wold.metadata.ControlContext;
 import wold.routing.NodeEntry;
 import wold.runtime.PeerStatus;
@@ -18,11 +19,13 @@ public final class SiteClocks {
     private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
     private static final long MAX_READING_AGE_NANOS = SECONDS.toNanos(5);
 
+    /** From this node's monotonic clock to the median wall clocks. */
+    private record MedianOffsets(long lowerMillis, long upperMillis) {}
+
     private final ControlContext context;
     private final PeerStatus peers;
     private long refreshNanos;
-    /** From this node's monotonic clock to the median wall clock. */
-    private OptionalLong medianOffsetMillis = OptionalLong.empty();
+    private @Nullable MedianOffsets median;
 
     public SiteClocks(ControlContext context, PeerStatus peers) {
         this.context = context;
@@ -30,13 +33,16 @@ public final class SiteClocks {
     }
 
     /** See {@link Catalog#getMedianWallMillis}. */
-    long getMedianWallMillis() {
+    long getMedianWallMillis(long preferredMillis) {
         long nowNanos = context.getNanos();
-        if (medianOffsetMillis.isEmpty() || nowNanos - refreshNanos >= REFRESH_INTERVAL_NANOS) {
+        if (median == null || nowNanos - refreshNanos >= REFRESH_INTERVAL_NANOS) {
             refreshNanos = nowNanos;
-            medianOffsetMillis = computeMedianOffsetMillis(groupReadingsBySite().values());
+            median = computeMedianOffsets(groupReadingsBySite().values());
         }
-        return medianOffsetMillis.isEmpty() ? 0 : nowNanos / 1_000_000 + medianOffsetMillis.getAsLong();
+        long nowMillis = nowNanos / 1_000_000;
+        return median == null
+                ? 0
+                : Math.clamp(preferredMillis, nowMillis + median.lowerMillis(), nowMillis + median.upperMillis());
     }
 
     /** Returns the lower median, in epoch seconds, of each site that has recent readings, without extrapolation. */
@@ -76,10 +82,10 @@ public final class SiteClocks {
         return readingsBySite;
     }
 
-    /** Returns the lower median of at least two sites that have equal total weights, so that no site alone can raise it. */
-    private static OptionalLong computeMedianOffsetMillis(Collection<List<WallReading>> sites) {
+    /** Returns the medians of at least two sites that have equal total weights, so that no site alone can raise the lower one or reduce the upper one. */
+    private static @Nullable MedianOffsets computeMedianOffsets(Collection<List<WallReading>> sites) {
         if (sites.size() < 2) {
-            return OptionalLong.empty();
+            return null;
         }
         long siteWeight = sites.stream().mapToLong(List::size).reduce(1, Math::multiplyExact);
         var weightByOffset = new TreeMap<Long, Long>();
@@ -87,10 +93,17 @@ public final class SiteClocks {
             readings.forEach(
                     reading -> weightByOffset.merge(reading.offsetMillis(), siteWeight / readings.size(), Long::sum));
         }
-        long remainingWeight = Math.ceilDiv(siteWeight * sites.size(), 2);
-        while (weightByOffset.firstEntry().getValue() < remainingWeight) {
-            remainingWeight -= weightByOffset.pollFirstEntry().getValue();
+        long totalWeight = siteWeight * sites.size();
+        return new MedianOffsets(
+                findOffset(weightByOffset, (totalWeight - 1) / 2), findOffset(weightByOffset, totalWeight / 2));
+    }
+
+    /** Returns the first offset at which the cumulative weight exceeds {@code rank}. */
+    private static long findOffset(NavigableMap<Long, Long> weightByOffset, long rank) {
+        Map.Entry<Long, Long> entry = weightByOffset.firstEntry();
+        for (long weight = entry.getValue(); weight <= rank; weight += entry.getValue()) {
+            entry = weightByOffset.higherEntry(entry.getKey());
         }
-        return OptionalLong.of(weightByOffset.firstKey());
+        return entry.getKey();
     }
 }

@@ -19,6 +19,8 @@ public final class DateFloor {
     /** 0 until the first entry, which precedes every signed record except those of releases before 0.4.0. */
     private long limitSeconds;
 
+    private long maxDateSeconds;
+
     DateFloor(long windowMillis) {
         windowSeconds = Math.ceilDiv(windowMillis, 1000);
     }
@@ -28,13 +30,19 @@ public final class DateFloor {
         return floorSeconds;
     }
 
-    /** Returns the date up to which the floor may rise. No record is dated over {@link #MAX_DATE_LEAD_SECONDS} after it. */
+    /** Returns the date up to which the floor may rise.  */
     public long getLimitSeconds() {
         return limitSeconds;
     }
 
-    /** Only an operator's reset lowers the limit, and with it the floor. */
-    void setLimitSeconds(long seconds) {
+    /** Returns an upper bound of all records' dates, which supplies their high bits. */
+    public long getMaxDateSeconds() {
+        return maxDateSeconds;
+    }
+
+    /** Only an operator's reset lowers these values, and with them the floor. */
+    void setLimitSeconds(long seconds, long newMaxDateSeconds) {
+        maxDateSeconds = newMaxDateSeconds;
         limitSeconds = seconds;
         floorSeconds = Math.min(floorSeconds, seconds);
     }
@@ -45,14 +53,12 @@ public final class DateFloor {
             return 0;
         }
         // Without a limit, the high bits of the date are unknown.
-        return limitSeconds == 0
-                ? Long.MAX_VALUE
-                : origin.getSignedSeconds(limitSeconds + MAX_DATE_LEAD_SECONDS) + windowSeconds;
+        return limitSeconds == 0 ? Long.MAX_VALUE : origin.getSignedSeconds(maxDateSeconds) + windowSeconds;
     }
 
-    /** Returns the floor for the latest date that the limit permits. */
+    /** Returns the floor for the latest date that a record can have. */
     long getMaxRequiredSeconds() {
-        return limitSeconds + MAX_DATE_LEAD_SECONDS + windowSeconds;
+        return maxDateSeconds + windowSeconds;
     }
 
     /** Returns whether records that require {@code seconds} may be discarded. Before the first limit, their age alone decides. */
@@ -65,14 +71,16 @@ public final class DateFloor {
     }
 
     byte[] encodeState() {
-        return ByteBuffer.allocate(2 * Long.BYTES)
+        return ByteBuffer.allocate(3 * Long.BYTES)
                 .putLong(floorSeconds)
                 .putLong(limitSeconds)
+                .putLong(maxDateSeconds)
                 .array();
     }
 
     void loadState(ByteBuffer state) {
         floorSeconds = state.getLong();
         limitSeconds = state.getLong();
+        maxDateSeconds = state.getLong();
     }
 }

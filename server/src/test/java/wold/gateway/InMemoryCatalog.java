@@ -55,7 +55,7 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public long getMedianWallMillis() {
+    public long getMedianWallMillis(long preferredMillis) {
         return 0;
     }
 

@@ -293,14 +293,14 @@ class TokenLedgerTest {
     @Test
     void discardsARecordOnlyWithAFloorAboveItsResendsAcrossRestarts() {
         long signedSeconds = 1_800_000_000;
-        ledger.setDateLimitSeconds(signedSeconds - 300);
+        ledger.setDateLimitSeconds(signedSeconds - 300, signedSeconds + 600);
         ledger.addRecord(new Digest(1, 2), new Digest(3, 4), COMMITTED, RecordOrigin.createOrigin(signedSeconds, 0));
         ledger.advanceClock(3 * RETENTION_MILLIS);
         ledger.saveChunks();
         restartLedger();
-        ledger.setDateLimitSeconds(signedSeconds + 599);
+        ledger.setDateLimitSeconds(signedSeconds + 599, signedSeconds + 600);
         assertThat(loadEntry(new Digest(1, 2))).isNotNull();
-        ledger.setDateLimitSeconds(ledger.getAwaitedLimitSeconds());
+        ledger.setDateLimitSeconds(ledger.getAwaitedLimitSeconds(), signedSeconds + 600);
         ledger.saveChunks();
         restartLedger();
         assertThat(ledger.getRecordCount()).isZero();

@@ -3,7 +3,7 @@ package wold.transaction.loop;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import wold.codec.ByteWriter;
 import wold.ledger.LedgerPagePool;
 import wold.load.AdmissionPolicy;
@@ -56,8 +56,8 @@ public final class LoopServices {
     /** Takes an encoded command for the cluster map, and the receiver of its encoded reply. */
     public BiConsumer<byte[], Consumer<byte[]>> mapCommandHandler = (_, _) -> {};
 
-    /** The sites' median wall time, or 0 while it is unknown. */
-    public LongSupplier medianWallMillis = () -> 0;
+    /** The sites' median wall time that is nearest to the operand, or 0 while it is unknown. */
+    public LongUnaryOperator medianWallMillis = _ -> 0;
     /** Fetches the current range table for {@link #router}, after a shard has refused what it does not own. */
     public Runnable refreshRanges = () -> {};
 

@@ -58,7 +58,7 @@ public sealed interface Command {
     record SetClockOffset(long offsetMillis) implements Command {}
 
     /** See {@link wold.ledger.DateFloor#getLimitSeconds}. */
-    record SetDateLimit(long limitSeconds) implements Command {}
+    record SetDateLimit(long limitSeconds, long maxDateSeconds) implements Command {}
 
     /** Every later vote and plain write exceeds {@code timestamp}, at which the leader's wall clock read {@code wallMillis}. */
     record AdvanceTimestamp(long timestamp, long wallMillis) implements Command {}

@@ -93,7 +93,9 @@ public final class CommandCodec {
                 writeType(writer, Type.SET_CLOCK_OFFSET).writeVarint(offset.offsetMillis());
             case Command.SetTableHidden change -> writeSetTableHidden(writeType(writer, Type.SET_TABLE_HIDDEN), change);
             case Command.SetDateLimit limit ->
-                writeType(writer, Type.SET_DATE_LIMIT).writeVarint(limit.limitSeconds());
+                writeType(writer, Type.SET_DATE_LIMIT)
+                        .writeVarint(limit.limitSeconds())
+                        .writeVarint(limit.maxDateSeconds());
             case Command.AdvanceTimestamp advance ->
                 writeType(writer, Type.ADVANCE_TIMESTAMP)
                         .writeLong(advance.timestamp())

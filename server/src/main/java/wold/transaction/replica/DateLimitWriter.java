@@ -17,12 +17,14 @@ public final class DateLimitWriter {
     private final LoopServices services;
     private final DateFloor floor;
     private long appendedLimitSeconds;
+    private long appendedMaxDateSeconds;
 
     DateLimitWriter(ShardLeader leader, LoopServices services, DateFloor floor) {
         this.leader = leader;
         this.services = services;
         this.floor = floor;
         appendedLimitSeconds = floor.getLimitSeconds();
+        appendedMaxDateSeconds = floor.getMaxDateSeconds();
     }
 
     /** Returns whether the request was refused. Only applied entries discard records, so the applied floor suffices. */
@@ -34,13 +36,13 @@ public final class DateLimitWriter {
             leader.sendReply(caller, new Result.Refused(Result.Cause.DATE_BELOW_FLOOR));
             return true;
         }
-        if (signedSeconds > appendedLimitSeconds + MAX_DATE_LEAD_SECONDS) {
-            long limitSeconds = computeLimitSeconds();
-            if (signedSeconds > limitSeconds + MAX_DATE_LEAD_SECONDS) {
+        if (signedSeconds > appendedMaxDateSeconds) {
+            long maxDateSeconds = computeMaxDateSeconds(0);
+            if (signedSeconds > maxDateSeconds) {
                 leader.sendReply(caller, new Result.Refused(Result.Cause.DATE_AHEAD));
                 return true;
             }
-            appendLimit(limitSeconds);
+            appendLimit(Math.max(appendedLimitSeconds, computeLimitSeconds()), maxDateSeconds);
         }
         return false;
     }
@@ -49,7 +51,7 @@ public final class DateLimitWriter {
     public void appendAwaitedLimit() {
         long awaitedSeconds = leader.ledger.getAwaitedLimitSeconds();
         if (awaitedSeconds > appendedLimitSeconds && computeLimitSeconds() >= awaitedSeconds) {
-            appendLimit(Math.max(awaitedSeconds, computeLimitSeconds()));
+            appendLimit(Math.max(awaitedSeconds, computeLimitSeconds()), appendedMaxDateSeconds);
         }
     }
 
@@ -59,16 +61,25 @@ public final class DateLimitWriter {
             leader.sendReply(caller, new Result.Refused(Result.Cause.STALE));
             return;
         }
-        appendLimit(Math.min(appendedLimitSeconds, Math.max(computeLimitSeconds(), signedSeconds - LIMIT_LAG_SECONDS)));
+        appendLimit(
+                Math.min(appendedLimitSeconds, Math.max(computeLimitSeconds(), signedSeconds - LIMIT_LAG_SECONDS)),
+                Math.min(appendedMaxDateSeconds, computeMaxDateSeconds(signedSeconds)));
         leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
     }
 
     private long computeLimitSeconds() {
-        return services.medianWallMillis.getAsLong() / 1000 - LIMIT_LAG_SECONDS;
+        return Math.max(1, services.medianWallMillis.applyAsLong(0) / 1000 - LIMIT_LAG_SECONDS);
     }
 
-    private void appendLimit(long limitSeconds) {
+    /** Of two sites that disagree, either may be right. So the later one bounds the dates, and the earlier one the floor. */
+    private long computeMaxDateSeconds(long minNowSeconds) {
+        long nowSeconds = Math.max(minNowSeconds, services.medianWallMillis.applyAsLong(Long.MAX_VALUE) / 1000);
+        return nowSeconds - LIMIT_LAG_SECONDS + MAX_DATE_LEAD_SECONDS;
+    }
+
+    private void appendLimit(long limitSeconds, long maxDateSeconds) {
+        appendedMaxDateSeconds = maxDateSeconds;
         appendedLimitSeconds = limitSeconds;
-        leader.appendCommand(new Command.SetDateLimit(limitSeconds), true);
+        leader.appendCommand(new Command.SetDateLimit(limitSeconds, maxDateSeconds), true);
     }
 }

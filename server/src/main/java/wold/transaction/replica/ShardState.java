@@ -229,7 +229,7 @@ public final class ShardState {
                     hiddenTables.applyCommand(change);
                 }
             }
-            case SET_DATE_LIMIT -> ledger.setDateLimitSeconds(command.readVarlong());
+            case SET_DATE_LIMIT -> ledger.setDateLimitSeconds(command.readVarlong(), command.readVarlong());
             case ADVANCE_TIMESTAMP -> timestamps.applyClockEntry(CommandCodec.readAdvanceTimestamp(command));
             case DROP_TABLE -> dropTable(command.readVarint());
             case FENCE_MAP -> minMapVersion = Math.max(minMapVersion, command.readVarlong());

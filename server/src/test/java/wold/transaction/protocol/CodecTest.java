@@ -194,7 +194,7 @@ class CodecTest {
                 new Command.SetSnapshot(new SnapshotState(TOKEN, 7, SnapshotState.Phase.CUT, 8, 9)),
                 new Command.SetRange(new HashRange(7, HashRange.HASH_COUNT)),
                 new Command.FenceMap(1L << 40),
-                new Command.SetDateLimit(1L << 33),
+                new Command.SetDateLimit(1L << 33, 1L << 34),
                 new Command.SetTableHidden(6, true, 1L << 40),
                 new Command.DropTable(6));
         for (Command command : commands) {
@@ -223,7 +223,7 @@ class CodecTest {
             case SET_CLOCK_OFFSET -> new Command.SetClockOffset(reader.readVarlong());
             case ADVANCE_CLOCK -> new Command.AdvanceClock(reader.readVarlong());
             case SET_SNAPSHOT -> new Command.SetSnapshot(SnapshotState.readFrom(reader));
-            case SET_DATE_LIMIT -> new Command.SetDateLimit(reader.readVarlong());
+            case SET_DATE_LIMIT -> new Command.SetDateLimit(reader.readVarlong(), reader.readVarlong());
             case SET_RANGE -> new Command.SetRange(HashRange.readFrom(reader));
             case FENCE_MAP -> new Command.FenceMap(reader.readVarlong());
             case SET_TABLE_HIDDEN -> CommandCodec.readSetTableHidden(reader);

@@ -159,6 +159,16 @@ class DelayedResendTest {
     }
 
     @Test
+    void acceptsWritesIfOnlyALaggingSiteIsKnownAfterARestart() {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
+        scenario.cluster.listSite(Scenario.SITE_B).forEach(machine -> machine.wallOffsetMillis -= 3_600_000);
+        scenario.cluster.listSite(Scenario.SITE_C).forEach(Scenario::killMachine);
+        scenario.cluster.listSite(SITE_A).forEach(machine -> machine.killProcess(SECOND));
+        sendWrites(40, 40);
+        assertWriteCounts(1);
+    }
+
+    @Test
     void refusesADateThatWouldRetainLaterRecords() {
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("accounts"));
         api.resendContext = new ResendContext(START_SECONDS + 700);
