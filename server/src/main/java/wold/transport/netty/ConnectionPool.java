@@ -149,7 +149,7 @@ final class ConnectionPool {
     @Nullable
     StripedLink createLink(PeerConnection primary, PeerIdentity peer, long linkId, long peerLinkId) {
         PeerIdentity self = network.settings.self();
-        if (poolIndex == 0 || poolIndex <= Network.FIRST_BULK_POOL
+        if (poolIndex <= Network.FIRST_BULK_POOL
                 || peer.site().equals(self.site())
                 || HostAndPort.parse(peer.address())
                         .host()
@@ -176,16 +176,6 @@ final class ConnectionPool {
     private @Nullable PeerConnection openConnection(int nodeId) {
         HostAndPort address = network.findAddress(nodeId, attemptCountByNodeId.getAndIncrement(nodeId));
         if (address == null) {
-            return null;
-        }
-        if (poolIndex == 0 && network.settings.tls() != null) {
-            QuicLinks links = network.quicLinks;
-            if (links != null) {
-                links.dialPeer(
-                        nodeId,
-                        address,
-                        stream -> connectionByNodeId.put(nodeId, PeerConnection.attachDialed(this, stream, nodeId, null)));
-            }
             return null;
         }
         PeerConnection connection = dialAddress(nodeId, address, null);
