@@ -40,7 +40,7 @@ Three idle one-loop nodes on three cores, for 15 s, both builds at once, one run
 
 That is about 50 µs per shard and second for all three replicas. A node pays only for its own replicas, and shards exchange no message.
 
-Four mechanisms had assumed that an idle log is quiet:
+Five mechanisms had assumed that an idle log is quiet:
 
 - With 4,200 shards on one loop, the entries forced checkpoints that overflowed the simulator's 1 MiB write buffer, and `SparseScanTest` had throttled writes. A loop now logs at most 512 idle entries a second.
   The first guess, the 24 bytes more in each shard's state row, was wrong.
@@ -48,6 +48,7 @@ Four mechanisms had assumed that an idle log is quiet:
 - The ledger's clock was logged only behind a committed tail, by a timer that could meet the new entry every second. It now waits only for its own last entry.
 - A follower with a full disk gets no entries, so its backlog would grow without any write. A shard that refuses writes for a lack of space logs no idle entries.
   `LargeOutcomeTest.expiresOutcomesOnAFullFollower` now compares the replicas' ledger clocks instead of their applied indexes.
+- The simulator waited for a moment at which every replica has applied its whole log. Seed 7701202 of 76857bc2, with five replicas, had no such moment. A follower may now lack one last entry, if that is a clock entry.
 
 ## Cost under load
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -115,7 +116,8 @@ public final class ClusterInspector {
         for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {
             List<Replica> replicas = listReplicas(shard);
             if (findLeader(replicas)
-                    .filter(leader -> isSettled(leader.status(), replicas, applied))
+                    .filter(leader -> isSettled(leader.status(), replicas)
+                            && (!applied || replicas.stream().allMatch(replica -> hasAppliedLog(replica, leader))))
                     .isEmpty()) {
                 return Optional.of("shard=" + shard + " has not settled");
             }
@@ -241,7 +243,7 @@ public final class ClusterInspector {
     }
 
     /** The members of a destroyed site stay in the configuration; every other member must be a current voter. */
-    private boolean isSettled(ReplicaStatus leader, List<Replica> replicas, boolean applied) {
+    private boolean isSettled(ReplicaStatus leader, List<Replica> replicas) {
         long liveVoterCount = leader.configuration().voters().stream()
                 .filter(voterId -> !cluster.listSite(cluster.machines.get(voterId - 1).site)
                         .isEmpty())
@@ -255,8 +257,24 @@ public final class ClusterInspector {
                                         .isVoter(replica.getMachine().getId())
                                 && !replica.status().isRecovering()
                                 && replica.status().term() == leader.term()
-                                && replica.status().waitReason() == ReplicaStatus.WaitReason.NONE
-                                && (!applied || replica.status().appliedIndex() == leader.lastIndex()));
+                                && replica.status().waitReason() == ReplicaStatus.WaitReason.NONE);
+    }
+
+    /** Ignores a last entry that only logs the clock, because the next one can arrive before a follower has applied it. */
+    private static boolean hasAppliedLog(Replica replica, Replica leader) {
+        long lastIndex = leader.status().lastIndex();
+        return replica.status().appliedIndex() == lastIndex
+                || (replica.status().appliedIndex() == lastIndex - 1
+                        && leader.status().appliedIndex() == lastIndex
+                        && getClockEntryTimestamp(replica) < getClockEntryTimestamp(leader));
+    }
+
+    private static long getClockEntryTimestamp(Replica replica) {
+        ShardState state = replica.loop()
+                .getNodeLoop()
+                .getTransactions()
+                .findState(replica.status().shard());
+        return Objects.requireNonNull(state).getTimestamps().getClockEntryTimestamp();
     }
 
     private static Optional<Replica> findLeader(List<Replica> replicas) {

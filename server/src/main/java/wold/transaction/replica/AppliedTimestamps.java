@@ -10,6 +10,10 @@ public final class AppliedTimestamps {
     private long lastTimestamp = TimestampClock.NO_TIMESTAMP;
     private Command.AdvanceTimestamp clockEntry = new Command.AdvanceTimestamp(TimestampClock.NO_TIMESTAMP, 0);
 
+    public long getClockEntryTimestamp() {
+        return clockEntry.timestamp();
+    }
+
     public long getLastTimestamp() {
         return lastTimestamp;
     }
