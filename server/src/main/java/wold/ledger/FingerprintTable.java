@@ -19,8 +19,11 @@ final class FingerprintTable {
     private static final int BUCKET_SLOTS = 10;
     private static final int TAGS_OFFSET = BUCKET_SLOTS * Integer.BYTES;
     private static final int OVERFLOW_OFFSET = TAGS_OFFSET + BUCKET_SLOTS * Short.BYTES;
+    private static final int OVERFLOW_FLAG_OFFSET = OVERFLOW_OFFSET + Short.BYTES;
+    /** An insertion starts at the slot that was written last, which may be its duplicate. The next slot is usually the oldest. */
+    private static final int LAST_SLOT_OFFSET = OVERFLOW_FLAG_OFFSET + 1;
+
     private static final int TAG_MASK = 0xFFFF;
-    private static final int OVERFLOW_FLAG = TAG_MASK + 1;
     private static final int PAGE_BUCKETS = LedgerPagePool.PAGE_BYTES / BUCKET_BYTES;
 
     static final int PAGE_SLOTS = PAGE_BUCKETS * BUCKET_SLOTS;
@@ -59,18 +62,21 @@ final class FingerprintTable {
         int segmentCount = segments.getCount();
         for (int bucket = getHomeBucket(fingerprint); ; bucket = getNextBucket(bucket)) {
             long address = getAddress(bucket);
-            for (int slot = 0; slot < BUCKET_SLOTS; slot++) {
+            int slot = UnsafeApi.getByte(address + LAST_SLOT_OFFSET);
+            for (int count = 0; count < BUCKET_SLOTS; count++, slot = (slot + 1) % BUCKET_SLOTS) {
                 int storedFingerprint = getFingerprint(address, slot);
                 int storedTag = getTag(address, slot);
                 if (storedFingerprint == 0
                         || ((storedTag - firstNumber) & TAG_MASK) >= segmentCount
                         || (storedFingerprint == fingerprint && storedTag == tag)) {
                     setSlot(address, slot, fingerprint, tag);
+                    UnsafeApi.putByte(address + LAST_SLOT_OFFSET, (byte) slot);
                     return;
                 }
             }
-            if (!hasOverflow(address) || getRank(tag) > getRank(UnsafeApi.getInt(address + OVERFLOW_OFFSET))) {
-                UnsafeApi.putInt(address + OVERFLOW_OFFSET, OVERFLOW_FLAG | tag);
+            if (!hasOverflow(address) || getRank(tag) > getRank(UnsafeApi.getShort(address + OVERFLOW_OFFSET))) {
+                UnsafeApi.putShort(address + OVERFLOW_OFFSET, (short) tag);
+                UnsafeApi.putByte(address + OVERFLOW_FLAG_OFFSET, (byte) 1);
             }
         }
     }
@@ -116,7 +122,7 @@ final class FingerprintTable {
                 }
             }
             if (!hasOverflow(address)) {
-                UnsafeApi.putInt(address + OVERFLOW_OFFSET, 0);
+                UnsafeApi.putByte(address + OVERFLOW_FLAG_OFFSET, (byte) 0);
             }
         }
     }
@@ -128,8 +134,8 @@ final class FingerprintTable {
     }
 
     private boolean hasOverflow(long address) {
-        int overflow = UnsafeApi.getInt(address + OVERFLOW_OFFSET);
-        return overflow != 0 && isLive(overflow);
+        return UnsafeApi.getByte(address + OVERFLOW_FLAG_OFFSET) != 0
+                && isLive(UnsafeApi.getShort(address + OVERFLOW_OFFSET));
     }
 
     private boolean isLive(int tag) {
