@@ -101,8 +101,9 @@ public final class Simulation {
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
                 () -> cluster.listLoops().stream()
-                        .allMatch(loop -> table.withConflictMode(mode)
-                                .equals(loop.getNodeLoop().getCatalog().getTable(table.name()))),
+                        .map(loop -> loop.getNodeLoop().getCatalog().getTable(table.name()))
+                        .allMatch(current ->
+                                current != null && current.id() == table.id() && current.conflictMode() == mode),
                 () -> "a node lacks mode=" + mode);
         scheduler.runFor(50 * Scheduler.MILLISECOND);
     }
