@@ -94,7 +94,10 @@ The sites' median clock only limits how far the floor may rise, so that it refus
 | The source of wall times | polls, as for item expiry; probes | Probes, which cost no message. Item expiry now reads them too, and the polls are deleted |
 | Lowering the floor | automatically; by the operator | By the operator. Clocks that were ahead and are corrected look like correct clocks that step back |
 
-None of the alternatives was built. Changes of tables, keys and nodes have no ledger record, so the gateway keeps the check of [L63](l63-lagging-node-repeats-change.md) for them, against the same median.
+At first the lower median also bounded the dates. A node that restarted during a site outage then followed a lagging second site, and refused 16 of 20 correct transactions on real nodes.
+The upper median now bounds them (`acceptsWritesIfOnlyALaggingSiteIsKnownAfterARestart`). Records stay while the two sites disagree.
+
+None of the table's alternatives was built. Changes of tables, keys and nodes have no ledger record, so the gateway keeps the check of [L63](l63-lagging-node-repeats-change.md) for them, against the same median.
 
 **Tests.** `appliesOnceIfANodeAndAnotherSiteLag` passes. The three tests of a node's readings are replaced by resends: after a pause, after a restart, and with all nodes lagging.
 The suspension has no such test of its own, because a shard did not serve while one replica had been suspended and another site was down. Others cover a restart of all nodes, both outcomes of a reset and a date that is ahead.
