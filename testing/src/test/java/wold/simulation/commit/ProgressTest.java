@@ -66,18 +66,27 @@ class ProgressTest {
                         refused -> assertThat(refused.cause()).hasToString("TIMEOUT"));
     }
 
+    /** The offsets cover one cycle of the checks. A first try that arrives in the gap between two checks applies at once. */
     @Test
     void appliesSecondTryOfAWriteBetweenConsecutiveChecks() {
-        String checkedKey = scenario.createKey(scenario.createPipelinedTable(), REMOTE_SHARD);
-        repeatCheck(checkedKey, scenario.scheduler.getNanos() + SECOND);
-        scenario.scheduler.runFor(320 * MILLISECOND);
+        var table = scenario.createPipelinedTable();
+        int rejectedCount = 0;
+        for (int offsetMillis = 0; offsetMillis < 44; offsetMillis++) {
+            String checkedKey = scenario.createKey(table, REMOTE_SHARD);
+            repeatCheck(checkedKey, scenario.scheduler.getNanos() + SECOND);
+            scenario.scheduler.runFor((320 + offsetMillis) * MILLISECOND);
 
-        var rejection = (Result.Cancelled) scenario.sendOnce(SITE_C, scenario.createPlainWrite(checkedKey));
-        scenario.scheduler.runFor(rejection.retryAfterMillis() * MILLISECOND);
+            Result result = scenario.sendOnce(SITE_C, scenario.createPlainWrite(checkedKey));
+            if (result instanceof Result.Cancelled rejection) {
+                rejectedCount++;
+                scenario.scheduler.runFor(rejection.retryAfterMillis() * MILLISECOND);
+                result = scenario.sendOnce(SITE_C, scenario.createPlainWrite(checkedKey));
+            }
 
-        assertThat(scenario.sendOnce(SITE_C, scenario.createPlainWrite(checkedKey)))
-                .isInstanceOf(Result.Written.class);
-        scenario.scheduler.runFor(SECOND);
+            assertThat(result).as("offsetMillis=%d", offsetMillis).isInstanceOf(Result.Written.class);
+            scenario.scheduler.runFor(SECOND);
+        }
+        assertThat(rejectedCount).isGreaterThan(33);
     }
 
     private void repeatCheck(String checkedKey, long endNanos) {
