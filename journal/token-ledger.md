@@ -76,7 +76,7 @@ with each release's own constructor and retention. The builds ran side by side o
 The memory is 1.34 times that of 0.2.0, and 1.34 and 1.33 times in single runs at 110,000/s and 128,000/s. In the steady state a token costs 23 to 53 ns more than in 0.3.0, so at most
 0.16 µs per purchase over three replicas. The cause was not profiled. 184 of a million lookups match an expired fingerprint by chance, which is 28 reads a second in the cluster; the times omit those reads.
 
-A real cluster at 4,000/s on three shared cores cannot resolve that difference: 322, 272, 329 µs per purchase before 59627df, and 306, 303 with it, in alternating runs.
+A real cluster at 4,000/s on three shared cores cannot resolve that difference: 322, 272, 329 µs per purchase before 59627df, and 306, 303, 261 with it, in alternating runs. The last one shared its cores with another cluster.
 
 Growing the table by a third at a time made the filling phase 77 ns slower than 0.3.0 in one run, so it nearly doubles until the first record expires.
 Discarding by segment left the last 60 KB of outcomes on a full follower, and `expiresOutcomesOnAFullFollower` failed. A ledger that has halved now also reports a deletion when it becomes empty.
