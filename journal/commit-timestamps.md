@@ -76,6 +76,7 @@ The exhaustive bounds `recovery`, `notice` and `failover`, which have no clock e
 In the simulator, `TimestampChecker` sees every install on every replica. Its first run found that a clock entry and the vote that caused it got one timestamp.
 The model had them as separate actions. Of the eleven mutations of the code, random seeds detect eight within 245 seeds. The other three have scripted tests:
 the final `Prepare` without its timestamp survived 800 seeds, because pings keep the clocks closer than a round trip.
+The other two, a constant generation and an unlimited `MAX_OFFSET_ERROR_MICROS`, were run but are not in `testing/mutations.txt`.
 
 ## Formats
 
