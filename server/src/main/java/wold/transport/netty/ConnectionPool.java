@@ -162,6 +162,13 @@ final class ConnectionPool {
         return link;
     }
 
+    void recordFrame(PeerIdentity sender) {
+        if (poolIndex == Network.PROBE_POOL
+                && !sender.site().equals(network.settings.self().site())) {
+            network.healthySites.recordProbe(sender.site(), getRetransmissionRate(sender.nodeId()), System.nanoTime());
+        }
+    }
+
     RetransmissionRate getRetransmissionRate(int nodeId) {
         return retransmissionRateByNodeId.computeIfAbsent(
                 nodeId, _ -> new RetransmissionRate(network.getRetransmissionRate(nodeId), System.nanoTime()));
