@@ -56,9 +56,9 @@ miss per entry, so all bookkeeping uses the WAL batch numbers of the leader's lo
 | Rule that relied on the old order | Now |
 | --- | --- |
 | A leader has every entry that it sent | A crash can lose them. It never leads that term again, so they are ordinary uncommitted entries |
-| Every quorum includes the leader | Kept: two followers alone commit nothing, so a leader never applies or snapshots an entry that it has not synced |
+| Every quorum includes the leader | Dropped later ([slow-leaders.md](slow-leaders.md)). No checkpoint or snapshot holds an entry that the leader has not synced |
 | A leader with a stalled disk goes silent | It stops sending entries with its heartbeats, after 2 s; otherwise its followers would never time out |
-| A recovering replica that wins an election is current on disk before its first entry is sent | Before that entry commits, which precedes any service |
+| A recovering replica that wins an election is current on disk before its first entry is sent | Before it applies that entry, which precedes any service |
 | A read's round travels with entries that are being synced | With entries written in the same iteration, or else with a heartbeat |
 | A transfer's order follows the last append | Unchanged; it also still waits for the leader's sync |
 
