@@ -30,7 +30,22 @@ additional connections, the stripes. That also covers slow start after an idle p
 - Reed-Solomon parity replaces delayed pieces. TCP still retransmits everything, and the receiver restores the order, so no protocol changed.
 - A healthy link opens its stripes in advance, and sends one block with parity per 1,000 packets.
 - The stripe count is the congestion window. It shrinks at 25 ms of queueing or 10% of retransmissions, and parity then stops for 10 s.
-- A peer whose probes need 20% of retransmissions is cut off until they fall to 5%.
+- A peer whose probes need 20% of retransmissions is cut off until they fall to 5%, but only while the third site is healthy.
+  Without that condition, 15% loss on all links stopped a light load that 0.3.0 served (`LossyPeerTest`).
+
+## Result
+
+Three alternating runs at 12,000 purchases/s with Reno, on six cores in all, with 8 s for each loss rate. Every audit passed.
+The loops poll more often at this load, so the CPU figures cannot show a small cost.
+
+| | f33c1e6 | stripes |
+| --- | --- | --- |
+| On time at 0.1% | 20.0, 26.7, 13.8% | 99.997, 99.997, 99.995% |
+| On time at 1% | 0, 0, 0% | 99.993, 99.997, 100% |
+| p50 and p99 at 1%, in ms | over 5,000 | 51 to 62, and 141 to 172 |
+| p50 without loss, in ms | 52, 49, 47 | 53, 48, 54 |
+| CPU µs per purchase without loss | 194, 183, 182 | 189, 182, 191 |
+| The same at 1% | | 194, 168, 181 |
 
 ## Each change
 
@@ -47,6 +62,8 @@ A test on real sockets found that the sender did not count the frames written be
 - **1% loss misses its target of 99% at higher rates.** In one run each of `scripts/benchmark-events`, 88.5% were on time with one node per site at 25,000/s (p50 137 ms),
   and 98.4% with four at 50,000/s. The cause was not profiled. The likely one is the loop's CPU: it writes each piece of three packets itself, and was 92% busy at 20,000/s.
   The next steps are to write pieces on a link thread, to batch those writes with io_uring, and to vectorize the parity.
+- **A site with 20% loss is cut off too late.** At 8,000/s, 5.3 s of traffic were late, against a target of 0.4 s. The probes need about 4 s to collect their evidence.
+  The data links would have it sooner, but their own congestion can look the same.
 - **Parity needs bandwidth.** A cap of 60 Mbit/s for a load of 57 left 99.995% on time, against 100% for f33c1e6. Directly after 1% loss, an earlier build had 77% under that cap.
 - **Snapshots use one connection,** so that they take no bandwidth from commits. Under loss they are as slow as before.
 - **Links that carry only probes** see too few packets to detect 1% loss, and their nodes suspect each other briefly a few times a minute.
