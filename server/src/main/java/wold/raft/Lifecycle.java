@@ -64,7 +64,6 @@ public final class Lifecycle {
         ReplicaClass replicaClass =
                 DiskEvidence.classifyReplica(new DiskEvidence(storedIdentity, diskIdentity, observation));
         if (replicaClass == ReplicaClass.TRUSTED) {
-            group.quorumPin.discardPin();
             group.diskFence.claimEpoch();
         }
         long newIdentity = switch (replicaClass) {

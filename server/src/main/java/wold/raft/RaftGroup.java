@@ -229,7 +229,7 @@ public final class RaftGroup implements Replica {
 
     /** Returns whether a {@link QuorumPin} keeps this replica from following {@code nodeId}, and from exchanging votes with it. */
     public boolean isOutsidePin(int nodeId) {
-        return storage.isPinned() && !storage.getPinState().nodeIds().contains(nodeId);
+        return storage.isPinned() && !storage.getPinState().nodeIds().contains(nodeId) && !quorumPin.isSuspended();
     }
 
     /** A pinned leader still replicates to learners, which count in no quorum. */
@@ -431,7 +431,7 @@ public final class RaftGroup implements Replica {
         stopLeading();
         election.cancelCampaign();
         diskFence.claimEpoch();
-        quorumPin.discardPin();
+        quorumPin.stopVouching();
         recovery = new Recovery(this);
         requestTicks();
     }

@@ -208,6 +208,18 @@ public final class SimulatedMachine {
         };
     }
 
+    /** Runs the node on an empty disk for {@code durationNanos}. The machine still counts as destroyed. */
+    void runSubstituteIfDestroyed(long durationNanos) {
+        if (destroyed && process == null) {
+            cluster.scheduler.recordEvent("node.substitute", this);
+            disk.eraseContents();
+            destroyed = false;
+            startProcess();
+            destroyed = true;
+            cluster.scheduler.scheduleTask(durationNanos, this::destroyMachine);
+        }
+    }
+
     public void destroyMachine() {
         cutPower(UNTIL_STARTED);
         destroyed = true;

@@ -6,9 +6,7 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import wold.metadata.MapStatus;
-import wold.node.NodeSettings;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
 
@@ -109,33 +107,15 @@ public final class SimulatedOperator {
         });
     }
 
-    /** From now on, restarts with {@code --trust-disk} each node whose status says that it waits for a destroyed partner. */
+    /** From now on, briefly starts on an empty disk each destroyed node for which a status says that its partner waits. */
     public void discardPinsOfDestroyedPartners() {
         for (SimulatedLoop loop : cluster.listLoops()) {
-            if (loop.process.isAlive()
-                    && loop.getNodeLoop().getRaft().listStatuses().stream()
-                            .anyMatch(status -> status.waitReason() == ReplicaStatus.WaitReason.PINNED_PARTNER
-                                    && cluster.machines
-                                            .get(status.awaitedNodeId() - 1)
-                                            .isDestroyed())) {
-                restartWithTrustedDisk(loop.process.machine);
+            for (ReplicaStatus status : loop.getNodeLoop().getRaft().listStatuses()) {
+                if (status.waitReason() == ReplicaStatus.WaitReason.PINNED_PARTNER) {
+                    cluster.machines.get(status.awaitedNodeId() - 1).runSubstituteIfDestroyed(3 * Scheduler.SECOND);
+                }
             }
         }
-        cluster.scheduler.scheduleTask(Scheduler.SECOND, this::discardPinsOfDestroyedPartners);
-    }
-
-    private void restartWithTrustedDisk(SimulatedMachine machine) {
-        cluster.scheduler.recordEvent("operator.trustDisk", machine);
-        UnaryOperator<NodeSettings> adjustSettings = machine.adjustSettings;
-        machine.adjustSettings = settings -> adjustSettings.apply(new NodeSettings(
-                settings.transport(),
-                settings.forwarding(),
-                settings.storage().withTrustDisk(true),
-                settings.raft(),
-                settings.transaction(),
-                settings.placement()));
-        machine.killProcess(SimulatedMachine.UNTIL_STARTED);
-        machine.startProcess();
-        machine.adjustSettings = adjustSettings;
+        scheduler.scheduleTask(Scheduler.SECOND, this::discardPinsOfDestroyedPartners);
     }
 }

@@ -15,7 +15,7 @@ final class Shutdown {
     private static final Logger LOG = LoggerFactory.getLogger(Shutdown.class);
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     private static final long HANDOVER_TIMEOUT_NANOS = SECONDS.toNanos(16);
-    private static final long PIN_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    private static final long PIN_TIMEOUT_NANOS = SECONDS.toNanos(7);
     private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(5);
     /** Serves the requests that clients sent before they learned of the shutdown. */
     private static final long CLIENT_GRACE_NANOS = MILLISECONDS.toNanos(500);

@@ -4,7 +4,9 @@ import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
@@ -21,7 +23,7 @@ import wold.raft.replication.Peer;
  * partner had while both were pinned. The absent voters then know nothing that the partner's recovery needs.
  *
  * <p>The transitions are unpinned, pinned, releasing, unpinned. The last one needs every partner's reply, so that none still
- * vouches for this replica. A recovery discards the pin, and restores it if every partner vouches. A lost partner therefore
+ * vouches for this replica. A recovery suspends the pin, and keeps it only if every partner vouches. A lost partner therefore
  * stops the shard even after the absent voters have returned (journal/pinned-quorums.md).
  */
 public final class QuorumPin {
@@ -33,6 +35,9 @@ public final class QuorumPin {
 
     /** Each partner's first valid reply to {@code nonce}. A follower under load might never reach the latest one's position. */
     private final Map<Integer, PinReply> repliesByNodeId = new TreeMap<>();
+
+    /** Not stored, so that no disk from an earlier time vouches for a partner. */
+    private final Set<Integer> vouchedIds = new TreeSet<>();
 
     private long nonce;
     private long queryNanos;
@@ -52,7 +57,7 @@ public final class QuorumPin {
 
     /** Returns the pinned quorum if this replica vouches for {@code nodeId}, and otherwise nothing. */
     public List<Integer> getVouchedPin(int nodeId) {
-        return getState().vouchedIds().contains(nodeId) ? getState().nodeIds() : List.of();
+        return vouchedIds.contains(nodeId) ? getState().nodeIds() : List.of();
     }
 
     /** Returns a partner without which a quorum could serve but for the pin, or {@code NO_NODE}. */
@@ -63,18 +68,34 @@ public final class QuorumPin {
         return listPartners().stream().filter(this::isSuspected).findFirst().orElse(NO_NODE);
     }
 
-    /** Pins the quorum without the usual timeout. Returns whether a reachable partner has yet to vouch for this replica. */
+    /** Pins the quorum after one election timeout of absence, which a pause does not reach. Returns whether to wait for that, or for a partner to vouch. */
     public boolean pinForShutdown() {
         if (!group.isReady() || group.isRecovering()) {
             return false;
         }
-        pinIfMinimal(0);
+        pinIfMinimal(loop.settings.electionTimeoutNanos());
+        if (!group.storage.isPinned()) {
+            return !findMinimalQuorum(0).isEmpty();
+        }
         return !getState().getActiveIds().isEmpty()
                 && listPartners().stream().noneMatch(this::isSuspected)
                 && !listPartners().stream().allMatch(this::isVouchedBy);
     }
 
+    /** Returns whether a recovery has yet to decide on the stored pin. It stays stored, because {@code --trust-disk} can end that recovery. */
+    public boolean isSuspended() {
+        return group.getRecovery() != null && !group.getRecovery().hasAdoptedTerm();
+    }
+
+    public void stopVouching() {
+        vouchedIds.clear();
+        invalidateReplies();
+    }
+
     public void runMaintenance() {
+        if (isSuspended()) {
+            return;
+        }
         if (!group.storage.isPinned()) {
             long timeoutNanos = getTimeoutNanos(loop.settings);
             if (loop.maxSuspicionNanos >= timeoutNanos) {
@@ -121,7 +142,7 @@ public final class QuorumPin {
             // The log's position would prove nothing, and a refusal would stop the sender from vouching.
             return;
         } else {
-            pinIfMinimal(0);
+            pinIfMinimal(loop.settings.electionTimeoutNanos());
             if (getVouchedPin(senderId).isEmpty()) {
                 queryNanos = 0;
             }
@@ -151,13 +172,13 @@ public final class QuorumPin {
             finishReleaseIfConfirmed();
         } else if (reply.nodeIds().equals(state.nodeIds())) {
             vouchIfCaughtUp(senderId, reply);
-        } else if (state.vouchedIds().contains(senderId)) {
-            // The partner is releasing, or an operator has discarded its pin.
+        } else if (vouchedIds.contains(senderId)) {
+            // The partner is releasing its pin.
             replaceState(state.withRelease());
         }
     }
 
-    /** A partner that recovers has discarded its pin, so its earlier replies are invalid. */
+    /** A partner that recovers may discard its pin, so its earlier replies are invalid. */
     public void onTermQuery(int senderId) {
         if (getState().getActiveIds().contains(senderId)) {
             invalidateReplies();
@@ -183,11 +204,11 @@ public final class QuorumPin {
     }
 
     private void vouchIfCaughtUp(int partnerId, PinReply reply) {
-        if (!getState().vouchedIds().contains(partnerId)) {
+        if (!vouchedIds.contains(partnerId)) {
             if (!hasReached(repliesByNodeId.computeIfAbsent(partnerId, _ -> reply)) && !hasReached(reply)) {
                 return;
             }
-            group.storage.writePinState(getState().withVouchedId(partnerId));
+            vouchedIds.add(partnerId);
         }
         repliesByNodeId.put(partnerId, reply);
     }
@@ -201,23 +222,30 @@ public final class QuorumPin {
         return reply != null && reply.isVouching();
     }
 
-    /** Pins the unsuspected voters if they are exactly a quorum, and the others have been absent for {@code minAbsenceNanos}. */
     private void pinIfMinimal(long minAbsenceNanos) {
+        List<Integer> nodeIds = findMinimalQuorum(minAbsenceNanos);
+        if (!nodeIds.isEmpty()) {
+            pinQuorum(nodeIds);
+        }
+    }
+
+    /** Returns the unsuspected voters if they are exactly a quorum, and the others have been absent for {@code minAbsenceNanos}. */
+    private List<Integer> findMinimalQuorum(long minAbsenceNanos) {
         Configuration configuration = group.getConfiguration();
         if (group.storage.isPinned()
                 || group.isRecovering()
                 || loop.storage.isLogSpaceLow()
                 || !configuration.isVoter(loop.nodeId)
                 || !configuration.exchangedVoters().isEmpty()) {
-            return;
+            return List.of();
         }
         List<Integer> remainingIds = configuration.voters().stream()
                 .filter(id -> id == loop.nodeId || !isAbsent(loop.getPeer(id), minAbsenceNanos))
                 .toList();
-        if (remainingIds.size() == configuration.voters().size() / 2 + 1
-                && remainingIds.stream().noneMatch(this::isSuspected)) {
-            pinQuorum(remainingIds);
-        }
+        return remainingIds.size() == configuration.voters().size() / 2 + 1
+                        && remainingIds.stream().noneMatch(this::isSuspected)
+                ? remainingIds
+                : List.of();
     }
 
     private static boolean isAbsent(Peer peer, long minAbsenceNanos) {
@@ -243,8 +271,8 @@ public final class QuorumPin {
 
     private void sendQueries() {
         List<Integer> partnerIds = listPartners();
-        boolean isSettled = getState().vouchedIds().containsAll(partnerIds)
-                && partnerIds.stream().allMatch(this::isVouchedBy);
+        boolean isSettled =
+                vouchedIds.containsAll(partnerIds) && partnerIds.stream().allMatch(this::isVouchedBy);
         queryNanos =
                 loop.nowNanos + (isSettled ? loop.settings.electionTimeoutNanos() : loop.settings.heartbeatNanos() / 4);
         var query = new PinQuery(nonce, getState().getActiveIds());
@@ -254,7 +282,7 @@ public final class QuorumPin {
     private void replaceState(PinState state) {
         group.storage.writePinState(state);
         hasOutsideRequest = false;
-        invalidateReplies();
+        stopVouching();
     }
 
     private void invalidateReplies() {

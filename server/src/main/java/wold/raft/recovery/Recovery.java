@@ -281,6 +281,8 @@ public final class Recovery {
         if (!pin.isEmpty()) {
             group.quorumPin.pinQuorum(pin);
             loop.reachFaultPoint("raft.afterVouchedRecovery");
+        } else {
+            group.quorumPin.discardPin();
         }
         isAwaitingBootstrap = false;
         hasAdoptedTerm = true;

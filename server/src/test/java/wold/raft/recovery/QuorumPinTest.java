@@ -57,7 +57,7 @@ class QuorumPinTest {
         TestNode node = cluster.getNode(nodeId);
         node.host.beginShutdown();
         cluster.runUntil(2_000, () -> node.host.getLeaderCount() == 0);
-        cluster.runUntil(1_000, () -> node.host.pinQuorumsForShutdown() == 0);
+        cluster.runUntil(4_500, () -> node.host.pinQuorumsForShutdown() == 0);
         rebootNode(nodeId);
         assertCommit();
     }
@@ -70,7 +70,7 @@ class QuorumPinTest {
     }
 
     @Test
-    void vouchesAfterACheckpointAndAProcessRestart() {
+    void keepsThePinAfterACheckpointAndAProcessRestart() {
         startOutage();
         TestNode partner = cluster.getNode(3);
         cluster.getNode(2).crash();
@@ -78,7 +78,38 @@ class QuorumPinTest {
         cluster.runFor(1_000);
         partner.crash();
         partner.start();
-        rebootNode(2);
+        cluster.getNode(1).start();
+        assertWaits(3, WaitReason.PINNED_PARTNER, 2);
+    }
+
+    /** With {@code startsRecovery}, the node first runs without the option. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void trustedDiskKeepsItsPin(boolean startsRecovery) {
+        startOutage();
+        TestNode node = cluster.getNode(2);
+        cluster.getNode(3).crash();
+        if (startsRecovery) {
+            rebootNode(2);
+            cluster.runFor(2_000);
+        }
+        node.crash();
+        node.diskTrust = DiskTrust.TRUSTED;
+        node.start();
+        cluster.getNode(1).start();
+        assertWaits(2, WaitReason.PINNED_PARTNER, 3);
+    }
+
+    @Test
+    void pinsNothingInAShutdownDuringAShortAbsence() {
+        cluster.isolatedNodeIds.add(3);
+        cluster.runFor(1_000);
+        for (int pollCount = 0; pollCount < 30; pollCount++) {
+            assertThat(cluster.getNode(2).host.pinQuorumsForShutdown()).isOne();
+            cluster.runFor(100);
+        }
+        cluster.getNode(2).crash();
+        cluster.isolatedNodeIds.clear();
         assertCommit();
     }
 
@@ -153,17 +184,12 @@ class QuorumPinTest {
         assertCommit();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void operatorEndsTheWaitForALostPartner(boolean trustsDisk) {
+    @Test
+    void partnerWithAnEmptyDiskEndsTheWait() {
         startOutage();
         cluster.getNode(3).replaceDisk(new FakeStorage.Disk());
         cluster.getNode(1).start();
-        if (trustsDisk) {
-            cluster.getNode(2).crash();
-            cluster.getNode(2).diskTrust = DiskTrust.TRUSTED;
-        }
-        cluster.getNode(trustsDisk ? 2 : 3).start();
+        cluster.getNode(3).start();
         assertCommit();
     }
 
@@ -182,7 +208,7 @@ class QuorumPinTest {
     void releasesThePinForAVoterThatItsConfigurationLacks(boolean isCandidate) {
         cluster.isolatedNodeIds.add(1);
         cluster.isLost = envelope -> envelope.senderId() == 3 || envelope.targetId() == 3;
-        cluster.runFor(1_000);
+        cluster.runFor(6_000);
         assertThat(cluster.getNode(3).host.pinQuorumsForShutdown()).isOne();
         cluster.runFor(100);
         cluster.getNode(3).crash();

@@ -34,7 +34,9 @@ public final class OutageRestartFault {
             scheduler.runFor(QuorumPin.getTimeoutNanos(RaftSettings.DEFAULT));
         } else {
             scheduler.recordEvent("fault.SHUTDOWN_IN_OUTAGE", machine);
-            pinQuorums(machine, PIN_MARGIN_NANOS);
+            long absenceNanos = RaftSettings.DEFAULT.electionTimeoutNanos();
+            pinQuorums(machine, absenceNanos + PIN_MARGIN_NANOS);
+            scheduler.runFor(absenceNanos);
         }
         scheduler.runFor(PIN_MARGIN_NANOS);
         machine.cutPower(SimulatedMachine.UNTIL_STARTED);

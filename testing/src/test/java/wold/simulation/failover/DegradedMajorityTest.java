@@ -20,6 +20,7 @@ import wold.simulation.RecordingClient.Write;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulatedMachine;
+import wold.simulation.SimulatedOperator;
 import wold.simulation.fault.NetworkFaults;
 import wold.simulation.fault.OutageRestartFault;
 import wold.transaction.protocol.Result;
@@ -84,10 +85,20 @@ class DegradedMajorityTest {
     @Test
     void commitsAfterOrderlyRebootEarlyInSiteOutage() {
         assertCommitDuringSiteOutage(machine -> {
-            OutageRestartFault.pinQuorums(machine, SECOND);
-            scenario.scheduler.runFor(SECOND);
+            OutageRestartFault.pinQuorums(machine, 2 * SECOND);
+            scenario.scheduler.runFor(2 * SECOND);
             machine.cutPower(DOWNTIME_NANOS);
         });
+    }
+
+    @Test
+    void commitsOnceALostPartnerHasRunOnAnEmptyDisk() {
+        Runnable reconnectSite = cluster.isolateSite(SITE_A);
+        scenario.scheduler.runFor(35 * SECOND);
+        cluster.listSite(SITE_B).forEach(SimulatedMachine::destroyMachine);
+        reconnectSite.run();
+        new SimulatedOperator(cluster, scenario.simulation.inspector).discardPinsOfDestroyedPartners();
+        assertCommitWithin(20 * SECOND);
     }
 
     @Test

@@ -285,7 +285,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             case PINNED_PARTNER ->
                 "pinned its quorum during an outage, and waits for "
                         + getNodeName(nodes.stream().map(NodeView::node), replica.awaitedNodeId())
-                        + " (start that node, if necessary on an empty disk, or restart this one with --trust-disk)";
+                        + " (start that node, if necessary on an empty disk)";
             case BOOTSTRAP -> NodeReport.BOOTSTRAP_ADVICE;
             case LOST_DISKS -> NodeReport.LOST_DISKS_ADVICE;
             case OBSOLETE_DISK -> NodeReport.OBSOLETE_DISK_ADVICE;
