@@ -55,6 +55,16 @@ Three real nodes with 120 shards ran under eight writers, once for each case, an
 | SIGKILL 3 s into it, without the marker | waits for the site |
 | The site returns while a partner is down | waits for the partner |
 
+## Two errors of the first version
+
+A test on real processes found both. The figures above are from that version.
+
+- `--trust-disk` discarded the pin, as a way out if a partner is lost. That partner returned, still vouched, and a copy of the trusted node then lost a commit. The option now keeps
+  the pin, even after an unfinished recovery, and vouching is no longer stored. The only way out is to start the partner, on an empty disk if necessary.
+- A shutdown pinned after any suspicion. A pause of 2 s in the third site then stopped every shard until the node returned. A shutdown now waits until the absence has lasted 5 s, or has ended.
+
+`QuorumPinTest.trustedDiskKeepsItsPin` and `pinsNothingInAShutdownDuringAShortAbsence` cover them.
+
 ## Open
 
 With five replicas and one absent, four remain and pin nothing. One of them can reboot without a stop, but it counts again only when the site returns, so a second reboot stops the shard.

@@ -20,3 +20,6 @@ but nothing stops a client that is sent there.
 
 **Tests.** `UpgradeTest.upgradesRestoredCopiesOnlyAfterARollback` rolls back twice without markers, and `refusesANodeThatWasAddedBeforeARollback`
 starts the added node with each id. `RollbackCommandTest` covers a deployed cluster. They replace the tests of the inference.
+
+The script `upgrade_after_rollback` follows the earlier procedure, and now times out. A variant that runs the command, and also adds a node, passes on real processes
+of 0.1.0, 0.2.0 and 0.3.0: the next upgrade has exactly the items of the earlier release.
