@@ -60,6 +60,11 @@ public record StorageSettings(
                 Long.MAX_VALUE);
     }
 
+    /** Returns the size at which a group commit takes no further batch. Over the duration of a sync, it is the log's highest rate. */
+    public int getLogGroupBytes() {
+        return Math.clamp(memoryBytes / 56, 8 << 20, 120 << 20);
+    }
+
     public StorageSettings withMemoryBytes(long newMemoryBytes) {
         return new StorageSettings(
                 newMemoryBytes,

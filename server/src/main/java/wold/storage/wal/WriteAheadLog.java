@@ -18,8 +18,6 @@ public final class WriteAheadLog {
     private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final long SLOW_SYNC_NANOS = 50_000_000;
 
-    private static final int TARGET_GROUP_BYTES = 8 << 20;
-
     private final StorageContext context;
     private final FrameWriter frameWriter;
     private final ArrayDeque<Batch> queue = new ArrayDeque<>();
@@ -147,7 +145,7 @@ public final class WriteAheadLog {
     }
 
     private synchronized boolean collectGroup() {
-        for (int bytes = 0; !isPaused && !queue.isEmpty() && bytes < TARGET_GROUP_BYTES; ) {
+        for (int bytes = 0; !isPaused && !queue.isEmpty() && bytes < context.settings().getLogGroupBytes(); ) {
             Batch batch = queue.remove();
             group.add(batch);
             bytes += batch.byteCount();
