@@ -15,6 +15,11 @@ public interface Disk extends AutoCloseable {
     /** Opens a file, after durably creating it empty if it does not exist. */
     File openFile(String name);
 
+    /** Like {@link #openFile}, but a new file is certain to survive a crash only after a later call of that method. */
+    default File openFileWithoutSync(String name) {
+        return openFile(name);
+    }
+
     /** Durably deletes a file if it exists. */
     void deleteFile(String name);
 

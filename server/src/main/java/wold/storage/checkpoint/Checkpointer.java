@@ -171,6 +171,8 @@ public final class Checkpointer {
 
         long nowNanos = context.clock().getNanos();
         isUrgent = utilization >= URGENT_UTILIZATION;
+        // On a full disk the checkpoint may need the space that a merge frees.
+        disk.engine().setCheckpointUrgent(isUrgent && phase == Phase.WRITING && pressure != Pressure.DISK_FULL);
         writeTask.tick(nowNanos);
         boolean canFreeSpace =
                 pressure == Pressure.DISK_FULL && !activeBuffer.getDeletions().isEmpty();

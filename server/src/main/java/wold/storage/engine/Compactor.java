@@ -40,7 +40,10 @@ final class Compactor {
 
     private static final long SPACE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long YIELD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     final PacedTask task;
+    volatile boolean isCheckpointUrgent;
     private final StorageContext context;
     private final FileDirectory directory;
     private final List<Partition> partitions;
@@ -93,6 +96,10 @@ final class Compactor {
     }
 
     private long runStep() {
+        // A merge takes four syncs on the checkpoint's executor, and writes wait for the checkpoint but not for the merge.
+        if (isCheckpointUrgent && countExcessFiles() == 0) {
+            return YIELD_POLL_NANOS;
+        }
         Compaction current = compaction;
         if (current == null) {
             return startCompaction();
@@ -117,11 +124,14 @@ final class Compactor {
         return (long) ((current.getInputBytes() - previousInputBytes) * 1e9 / computeBytesPerSecond());
     }
 
+    /** The files that arrive while the other partitions are merged are no backlog. */
+    private int countExcessFiles() {
+        return Math.max(0, getMaxFileCount() - 2 * policy.fanIn());
+    }
+
     private double computeBytesPerSecond() {
-        // The files that arrive while the other partitions are merged are no backlog.
-        int excessFileCount = Math.max(0, getMaxFileCount() - 2 * policy.fanIn());
         return Math.max(MIN_BYTES_PER_SECOND, WRITE_RATE_FACTOR * writtenBytesPerSecond)
-                * StrictMath.pow(2, excessFileCount / FILES_PER_RATE_DOUBLING);
+                * StrictMath.pow(2, countExcessFiles() / FILES_PER_RATE_DOUBLING);
     }
 
     /** Starts a due merge in the partition with the most files, and returns the result of this step. */

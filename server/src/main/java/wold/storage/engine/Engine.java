@@ -164,6 +164,11 @@ public final class Engine implements AutoCloseable {
         return new SortedFileWriter(directory, compressesBlocks);
     }
 
+    /** Merges that have no backlog yield to an urgent checkpoint. */
+    public void setCheckpointUrgent(boolean isUrgent) {
+        compactor.isCheckpointUrgent = isUrgent;
+    }
+
     /** Returns whether checkpoints must wait for compaction, which bounds the number of files. */
     public boolean hasCompactionBacklog() {
         return compactor.hasBacklog();

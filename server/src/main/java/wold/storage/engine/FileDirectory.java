@@ -73,11 +73,11 @@ public final class FileDirectory {
                 .toList();
     }
 
-    /** The file stays open until it is deleted or the store closes. */
+    /** The file stays open until it is deleted or the store closes. Creating the manifest that lists it makes its name durable. */
     public Disk.File openFile(String name) {
         Disk.File file = openFiles.get(name);
         if (file == null) {
-            file = disk.openFile(name);
+            file = disk.openFileWithoutSync(name);
             openFiles.put(name, file);
         }
         return file;

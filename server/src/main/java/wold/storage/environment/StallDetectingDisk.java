@@ -66,6 +66,11 @@ public final class StallDetectingDisk implements Disk {
     }
 
     @Override
+    public File openFileWithoutSync(String name) {
+        return new MeasuredFile(callOperation(() -> delegate.openFileWithoutSync(name)));
+    }
+
+    @Override
     public void deleteFile(String name) {
         runOperation(() -> delegate.deleteFile(name));
     }

@@ -147,13 +147,19 @@ public final class FileDisk implements Disk {
 
     @Override
     public File openFile(String name) {
+        File file = openFileWithoutSync(name);
+        performOperation("open", stateDirectory.resolve(name), () -> syncDirectory(stateDirectory));
+        return file;
+    }
+
+    @Override
+    public File openFileWithoutSync(String name) {
         identity.checkUnchanged();
         Path path = stateDirectory.resolve(name);
         return performOperation("open", path, () -> {
             File file = new ChannelFile(path, identity, directOption, retrier);
             // The replacement may have happened during the call.
             identity.checkUnchanged();
-            syncDirectory(stateDirectory);
             return file;
         });
     }
