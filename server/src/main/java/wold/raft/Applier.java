@@ -6,6 +6,7 @@ import wold.codec.DecodingException;
 import wold.raft.log.Configuration;
 import wold.raft.log.GroupStorage.AppliedState;
 import wold.raft.log.RaftLog;
+import wold.raft.replication.Leader;
 import wold.runtime.Invariants;
 import wold.runtime.PeerStatus;
 
@@ -207,11 +208,13 @@ public final class Applier {
         }
     }
 
-    /** A leader serves once it has applied its first entry, so by then the end of its own recovery is durable too. */
+    /**
+     * A new leader applies its first entry, and so serves, only once the end of its own recovery is durable. Later entries
+     * are applied in memory when they commit, as on a follower: a checkpoint waits for the log's sync.
+     */
     private long getApplicableIndex() {
-        return group.getLeader() == null
-                ? group.getCommitIndex()
-                : group.getLeader().getSyncedCommitIndex();
+        Leader leader = group.getLeader();
+        return leader == null || leader.isServing() ? group.getCommitIndex() : leader.getSyncedCommitIndex();
     }
 
     private long getBudgetEntryCount() {

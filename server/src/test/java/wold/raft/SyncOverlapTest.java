@@ -26,17 +26,31 @@ class SyncOverlapTest {
     }
 
     @Test
-    void commitsWithBothFollowersAndAppliesAfterTheLeadersSync() {
+    void commitsAndAppliesWithBothFollowers() {
         leader.isDiskStalled = true;
         cluster.appendCommands(1);
 
         cluster.runFor(85);
         assertThat(countUncommittedEntries(leader)).isZero();
-        cluster.runFor(500);
-        assertThat(leader.stateMachines.get(0).commandCount).isZero();
-        leader.isDiskStalled = false;
-        cluster.runFor(10);
+        cluster.runFor(110);
         assertThat(leader.stateMachines.get(0).commandCount).isOne();
+    }
+
+    @Test
+    void sendsNoSnapshotOfUnsyncedEntries() {
+        cluster.appendCommands(1);
+        cluster.runFor(2_000);
+        leader.isDiskStalled = true;
+        cluster.appendCommands(1);
+        cluster.runFor(200);
+        follower.replaceDisk(new FakeStorage.Disk());
+        follower.start();
+
+        cluster.runFor(700);
+        assertThat(leader.host.getStatistics().sentSnapshotCount()).isOne();
+        assertThat(cluster.messageCountByType).doesNotContainKey(RaftMessage.SNAPSHOT_CHUNK);
+        leader.isDiskStalled = false;
+        cluster.runUntil(10_000, cluster::hasConverged);
     }
 
     @Test

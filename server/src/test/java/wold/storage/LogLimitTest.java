@@ -31,6 +31,20 @@ class LogLimitTest {
         }
     }
 
+    /** The rows may reflect entries that other replicas have committed, and that this log has not synced. */
+    @Test
+    void writesNoCheckpointBeforeTheLogIsSynced() {
+        try (var node = new StorageTestNode(root, 1)) {
+            node.commitRecords("first");
+            node.onCheckpoint = () -> node.writeRecord(0, "applied".getBytes(UTF_8));
+            node.crashPoint = "storage.checkpointFrozen";
+            assertThatThrownBy(node::completeCheckpoint).isInstanceOf(StorageTestNode.Crash.class);
+        }
+        try (var node = new StorageTestNode(root, 2)) {
+            assertThat(node.getReplayedTexts()).contains("applied");
+        }
+    }
+
     @Test
     void replaysALargeRewrittenLog() {
         List<String> texts = IntStream.range(0, 200)

@@ -17,7 +17,7 @@ import wold.runtime.Invariants;
 
 /**
  * A group's leadership in one term. An entry is sent when it is written to the WAL, so the leader's sync overlaps with
- * the followers'. Any quorum commits it, with or without the leader, but the leader applies only what it has synced. An
+ * the followers'. Any quorum commits it, with or without the leader, which serves once it has synced its first. An
  * append names the WAL batch that it depends on and the acknowledgement returns that number, so a sync does not visit the
  * leaders whose entries it contains.
  */
@@ -347,10 +347,9 @@ public final class Leader {
 
     /** Called only for an {@code index} that a member acknowledged before the leader had synced it. */
     public void onEntriesSynced(long index) {
-        boolean hasCommittedEarlier = group.getCommitIndex() > syncedIndex;
         syncedIndex = Math.max(syncedIndex, index);
         advanceCommitIndex();
-        if (hasCommittedEarlier) {
+        if (!isServing) {
             group.applier.queueCommittedEntries();
         }
     }

@@ -22,6 +22,9 @@ final class SnapshotSender {
     private final Peer peer;
     private final long transferId;
     private final long lastTerm;
+    /** No chunk is sent before this WAL batch, which holds the last applied entry, is synced. */
+    private final long requiredBatch;
+
     private final ShardStore.SnapshotReader reader;
     private final ArrayDeque<RaftMessage.SnapshotChunk> unacknowledgedChunks = new ArrayDeque<>();
     private int readChunkCount;
@@ -46,6 +49,7 @@ final class SnapshotSender {
         this.transferId = ++loop.sentSnapshotCount;
         this.lastIndex = group.getAppliedIndex();
         this.lastTerm = group.log.getTerm(lastIndex);
+        this.requiredBatch = group.storage.getLastBatch();
         group.applier.saveState();
         this.reader = group.storage.getStore().openSnapshot();
         this.progressNanos = loop.nowNanos;
@@ -66,6 +70,7 @@ final class SnapshotSender {
         boolean isPaced = member.isPaced();
         if (!isReading
                 && !hasReadEnd
+                && loop.syncQueue.isSynced(requiredBatch)
                 && unacknowledgedChunks.size() < loop.settings.snapshotWindowChunks()
                 && peer.hasWindow()
                 && (!isPaced || loop.snapshots.credit.hasCredit())) {
