@@ -27,6 +27,8 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     private long tickDueNanos;
     private long chargedNanos;
     private long totalChargedNanos;
+    private long stolenNanos;
+    private long meterNanos;
     private long busyUntilNanos;
     private int startedTaskCount = Integer.MAX_VALUE;
 
@@ -79,13 +81,15 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     }
 
     void chargeCpu(long nanos) {
-        chargedNanos += nanos;
+        chargedNanos += (long) (nanos / (1 - process.machine.stolenTimeShare));
         totalChargedNanos += nanos;
     }
 
     @Override
     public ThreadTimes readThreadTimes() {
-        return new ThreadTimes(totalChargedNanos, totalChargedNanos);
+        stolenNanos += (long) ((scheduler.getNanos() - meterNanos) * process.machine.stolenTimeShare);
+        meterNanos = scheduler.getNanos();
+        return new ThreadTimes(totalChargedNanos, totalChargedNanos + stolenNanos);
     }
 
     @Override

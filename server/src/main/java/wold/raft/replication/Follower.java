@@ -214,9 +214,6 @@ public final class Follower {
             return;
         }
         boolean isBusy = loop.isShuttingDown
-                || loop.isDiskStalled
-                || loop.hasBlockedDiskOperation
-                || loop.isStarved()
                 || group.applier.hasBacklog();
         loop.outbox
                 .beginMessage(sourceId, group.shard, RaftMessage.ACKNOWLEDGEMENT)
@@ -231,6 +228,7 @@ public final class Follower {
                         | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
                         | (loop.isUncompiled() ? RaftMessage.UNCOMPILED_FLAG : 0)
                         | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0))
+                .writeByte(loop.getEligibility().ordinal())
                 .writeVarint(group.diskFence.getOwnEpoch());
         loop.outbox.endMessage();
         if (leaderBatch == 0) {

@@ -2,6 +2,7 @@ package wold.raft.replication;
 
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
+import wold.raft.LeaderEligibility;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
@@ -48,6 +49,7 @@ public final class Progress {
     private final Leader leader;
     private Mode mode = Mode.STREAMING;
     private int flags;
+    private LeaderEligibility eligibility = LeaderEligibility.ELIGIBLE;
     /** Incremented whenever {@code sentIndex} is rewound, to ignore rejections of appends that were already sent. */
     private int epoch;
 
@@ -143,12 +145,22 @@ public final class Progress {
         return isVoter() && leader.lacksCaughtUpQuorum();
     }
 
+    /** A rejection reports a full disk too, and a paused member may send nothing else. */
+    public LeaderEligibility getEligibility() {
+        return isDiskFull() ? LeaderEligibility.selectWorse(eligibility, LeaderEligibility.FULL_DISK) : eligibility;
+    }
+
+    /** A member whose disk prevents writes can only replace a leader that is worse. */
     public boolean canLead() {
-        int ignoredFlags = RaftMessage.LAGGING_FLAG
-                | RaftMessage.WARMING_UP_FLAG
-                | RaftMessage.UNCOMPILED_FLAG
-                | (loop.hasBlockedDiskOperation ? RaftMessage.DISK_FLAGS : 0);
-        return isVoter() && (flags & ~ignoredFlags) == 0 && isCaughtUp();
+        return isVoter()
+                && (flags & (RaftMessage.RECOVERING_FLAG | RaftMessage.BUSY_FLAG)) == 0
+                && isCaughtUp()
+                && (!getEligibility().isWorseThan(LeaderEligibility.STARVED) || loop.getEligibility().isWorseThan(getEligibility()));
+    }
+
+    /** Returns whether clients would notice that this member is a slower leader than the present one. */
+    public boolean isSlowerThanLeader() {
+        return getEligibility().isSlow() && getEligibility().isWorseThan(loop.getEligibility());
     }
 
     /** Returns whether the member lags because its node has just started, in which case the lag is temporary. */
@@ -202,9 +214,13 @@ public final class Progress {
         }
     }
 
-    void recordAcknowledgement(long index, long round, int newFlags) {
+    void recordAcknowledgement(long index, long round, int newFlags, LeaderEligibility newEligibility) {
         replyNanos = loop.nowNanos;
         flags = newFlags;
+        if (eligibility != newEligibility) {
+            // Storing a reference costs a write barrier.
+            eligibility = newEligibility;
+        }
         if (isRecovering()) {
             quorumIndex = 0;
         } else {
