@@ -108,6 +108,13 @@ public final class NodeStorage implements AutoCloseable {
         return loops.get(loopIndex);
     }
 
+    /** A loop that other processes starve calls it on every tick. Simulated nodes have no thread priorities. */
+    public void raiseCheckpointPriority() {
+        if (context.environment().checkpointExecutor() instanceof CheckpointExecutor executor) {
+            executor.raisePriority();
+        }
+    }
+
     /** Each loop calls it every few milliseconds. */
     public void tick(int loopIndex) {
         checkpointer.tick(loops.get(loopIndex).getRows().getActiveBuffer());
