@@ -39,8 +39,8 @@ public final class EligibilityMeter {
     private long contendedUntilNanos = Long.MIN_VALUE;
     private long highLagStartNanos = Long.MAX_VALUE;
     private long meanLagNanos;
-    /** The recent slow syncs minus the fast ones. */
-    private int slowSyncCount;
+    /** The recent slow syncs minus the fast ones. A process's first sync decides, because leaders may return right after it. */
+    private int slowSyncCount = MIN_SLOW_SYNC_COUNT - 1;
     /** Lasts as long as the contention, because the delay already ends when the leaders have left. */
     private boolean lacksProcessorTime;
 
@@ -100,6 +100,7 @@ public final class EligibilityMeter {
     void recordSync(long durationNanos) {
         boolean isSlow = durationNanos - 2 * meanLagNanos > SLOW_SYNC_NANOS;
         slowSyncCount = Math.clamp(slowSyncCount + (isSlow ? 1L : -1L), 0, 2 * MIN_SLOW_SYNC_COUNT - 1);
+        recordDiskState(diskEligibility == LeaderEligibility.FULL_DISK, diskEligibility == LeaderEligibility.BLOCKED_DISK);
     }
 
     /** Runs on every tick. */

@@ -45,7 +45,7 @@ class EligibilityMeterTest implements ResourceMeter {
 
     @Test
     void reportsASlowDiskOnlyIfMostSyncsAreSlow() {
-        for (int syncMillis : new int[] {300, 300, 1, 300}) {
+        for (int syncMillis : new int[] {1, 1, 300, 300, 1, 300}) {
             assertThat(recordSync(syncMillis)).isEqualTo(LeaderEligibility.ELIGIBLE);
         }
         assertThat(recordSync(300)).isEqualTo(LeaderEligibility.SLOW_DISK);

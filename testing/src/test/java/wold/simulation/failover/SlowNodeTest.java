@@ -140,7 +140,10 @@ class SlowNodeTest {
             value = "T4: a starved node sheds its leaders if the other starved nodes are far faster",
             withExceptions = AssertionError.class)
     void mapStaysWhileLeadingMakesTheMachinesSlow() {
-        assertSiteOrderStaysUnderStarvation(0);
+        // Ten rounds draw such a node in only about five of six schedules.
+        for (int repetition = 0; repetition < 5; repetition++) {
+            assertSiteOrderStaysUnderStarvation(0);
+        }
     }
 
     private void assertSiteOrderStaysUnderStarvation(int maxMapChangesPerRound) {

@@ -7,7 +7,6 @@ import static wold.simulation.Scheduler.SECOND;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.raft.RaftHost;
 import wold.simulation.OpenLoad;
 import wold.simulation.OpenLoad.Phase;
@@ -57,9 +56,6 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H2: merges take over half of the starved thread whose checkpoints pace the writes",
-            withExceptions = AssertionError.class)
     void recoversOnAStarvedCheckpointThreadDuringMerges() {
         assertRecoveryOnAStarvedCheckpointThread(32 * SECOND);
     }
