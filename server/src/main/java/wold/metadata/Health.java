@@ -28,8 +28,9 @@ public record Health(
         int busyPercent,
         int lagMillis,
         int admittedPercent,
- boolean isStarved) {
-    public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, 0, 100, false);
+        boolean isStarved) {
+    public static final Health IDLE =
+            new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, 0, 100, false);
 
     /** The bound of {@code saturatedMillis}. */
     public static final int MAX_SATURATED_MILLIS = 2_750;
@@ -71,7 +72,7 @@ public record Health(
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readVarint(),
- reader.readBoolean());
+                reader.readBoolean());
     }
 
     void writeTo(ByteWriter writer) {
@@ -94,6 +95,6 @@ public record Health(
                 Math.max(busyPercent, other.busyPercent),
                 Math.max(lagMillis, other.lagMillis),
                 Math.min(admittedPercent, other.admittedPercent),
- isStarved || other.isStarved);
+                isStarved || other.isStarved);
     }
 }

@@ -90,7 +90,8 @@ public record NodeStatus(
     public boolean hasSlowDisk() {
         return loops.stream()
                 .map(Loop::eligibility)
-                .anyMatch(eligibility -> eligibility == LeaderEligibility.SLOW_DISK || eligibility == LeaderEligibility.BLOCKED_DISK);
+                .anyMatch(eligibility ->
+                        eligibility == LeaderEligibility.SLOW_DISK || eligibility == LeaderEligibility.BLOCKED_DISK);
     }
 
     public boolean isStarved() {

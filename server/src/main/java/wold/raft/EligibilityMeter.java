@@ -100,7 +100,8 @@ public final class EligibilityMeter {
     void recordSync(long durationNanos) {
         boolean isSlow = durationNanos - 2 * meanLagNanos > SLOW_SYNC_NANOS;
         slowSyncCount = Math.clamp(slowSyncCount + (isSlow ? 1L : -1L), 0, 2 * MIN_SLOW_SYNC_COUNT - 1);
-        recordDiskState(diskEligibility == LeaderEligibility.FULL_DISK, diskEligibility == LeaderEligibility.BLOCKED_DISK);
+        recordDiskState(
+                diskEligibility == LeaderEligibility.FULL_DISK, diskEligibility == LeaderEligibility.BLOCKED_DISK);
     }
 
     /** Runs on every tick. */

@@ -223,7 +223,12 @@ final class ControlPlaneCluster implements Clock {
             cpuNanos += (long) (cpuFraction * MILLISECONDS.toNanos(STEP_MILLIS));
             busyNanos += (long) ((cpuFraction + 1 - cpuShare) * MILLISECONDS.toNanos(STEP_MILLIS));
             eligibilityMeter.recordLoad(getNanos(), computeLagNanos(utilization), utilization > 1);
-            host.tick(utilization > 1, utilization > 1, computeLagNanos(utilization), 100, eligibilityMeter.lacksProcessorTime());
+            host.tick(
+                    utilization > 1,
+                    utilization > 1,
+                    computeLagNanos(utilization),
+                    100,
+                    eligibilityMeter.lacksProcessorTime());
         }
 
         /** The mean wait in an M/D/1 queue with tasks of 1 ms. Admission control bounds it on a saturated node. */
@@ -294,8 +299,9 @@ final class ControlPlaneCluster implements Clock {
             return node != null
                     && node.eligibilityMeter.requiresHandover()
                     && Arrays.stream(candidateIds)
-                            .mapToObj(runningNodes::get)
-                            .anyMatch(other -> other != null && other.eligibilityMeter.getEligibility() == LeaderEligibility.ELIGIBLE);
+                            .mapToObj(candidateId -> runningNodes.get(candidateId))
+                            .anyMatch(other -> other != null
+                                    && other.eligibilityMeter.getEligibility() == LeaderEligibility.ELIGIBLE);
         }
 
         @Override

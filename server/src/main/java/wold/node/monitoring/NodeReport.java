@@ -75,7 +75,7 @@ public record NodeReport(
                 snapshot.clusterId(),
                 ManagementFactory.getRuntimeMXBean().getStartTime(),
                 snapshot.findUnhealthyReason(),
- snapshot.findSlownessReason(),
+                snapshot.findSlownessReason(),
                 snapshot.warmingUp(),
                 status.map().version(),
                 status.replicas().size(),

@@ -60,6 +60,9 @@ public final class LeaderShedder {
         final List<Integer> shards = new ArrayList<>();
 
         long shedCount;
+        /** Whether starvation has shed the leaders. The node carried all of them before, so they return in one step. */
+        boolean wasStarved;
+
         long nextStepNanos = Long.MIN_VALUE;
         long earliestShedNanos = Long.MIN_VALUE;
         long earliestReturnNanos = Long.MIN_VALUE;
@@ -155,19 +158,22 @@ public final class LeaderShedder {
                             .count(),
                     otherCount);
             if (health.isStarved() && !isLeading) {
+                home.wasStarved = true;
                 home.shards.forEach(planned::set);
             } else if (health.isSaturated() && isLeading && nowNanos >= home.earliestShedNanos && isOutlier) {
+                home.wasStarved = false;
                 home.shards.stream()
-                        .filter(shard -> !current.get(shard) && canAcceptLeader(getAlternateHealth(topology, shard), health))
+                        .filter(shard ->
+                                !current.get(shard) && canAcceptLeader(getAlternateHealth(topology, shard), health))
                         .limit(Math.ceilDiv(home.shards.size(), health.isCpuBound() ? SHED_STEP_COUNT : 1))
                         .forEach(planned::set);
             } else if (health.isResponsive() && !health.isStarved() && nowNanos >= home.earliestReturnNanos) {
                 home.shards.reversed().stream()
                         .filter(current::get)
-                        .limit(computeReturnCount(
-                                home,
-                                health.busyPercent(),
-                                othersHaveHeadroom))
+                        .limit(
+                                home.wasStarved
+                                        ? home.shedCount
+                                        : computeReturnCount(home, health.busyPercent(), othersHaveHeadroom))
                         .forEach(planned::clear);
             }
         });

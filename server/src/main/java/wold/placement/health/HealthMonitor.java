@@ -66,7 +66,8 @@ public final class HealthMonitor {
     }
 
     /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(boolean isQueueing, boolean isRefusing, long newLagNanos, int newAdmittedPercent, boolean newIsStarved) {
+    public void tick(
+            boolean isQueueing, boolean isRefusing, long newLagNanos, int newAdmittedPercent, boolean newIsStarved) {
         isStarved = newIsStarved;
         lagNanos = newLagNanos;
         admittedPercent = newAdmittedPercent;
@@ -132,7 +133,7 @@ public final class HealthMonitor {
                 smoothPercent(sentHealth.busyPercent(), busyNanos, elapsedNanos),
                 (sentHealth.lagMillis() + (int) NANOSECONDS.toMillis(lagNanos)) / 2,
                 admittedPercent,
- isStarved);
+                isStarved);
     }
 
     private static int smoothPercent(int previousPercent, long usedNanos, long elapsedNanos) {

@@ -179,7 +179,8 @@ public final class Reconciler {
         return loop.eligibilityMeter.requiresHandover()
                 && (loop.getEligibility() != LeaderEligibility.STARVED
                         || Arrays.stream(leader.members)
-                                .anyMatch(member -> member.canLead() && member.getEligibility() == LeaderEligibility.ELIGIBLE));
+                                .anyMatch(member ->
+                                        member.canLead() && member.getEligibility() == LeaderEligibility.ELIGIBLE));
     }
 
     /** Returns whether a voter qualifies, although the pacer may delay the transfer to it. */
@@ -196,7 +197,9 @@ public final class Reconciler {
             case PLACEMENT -> true;
         };
         if (target != null
-                && (!isPaced || leader.isIdle() || target.peer.transferPacer.tryAcquireTransfer(loop.placement.isShed(group.shard), target))) {
+                && (!isPaced
+                        || leader.isIdle()
+                        || target.peer.transferPacer.tryAcquireTransfer(loop.placement.isShed(group.shard), target))) {
             leader.transfer.start(target);
         }
         return target != null;
@@ -206,7 +209,8 @@ public final class Reconciler {
         return switch (reason) {
             case ELIGIBILITY -> loop.getEligibility().isWorseThan(member.getEligibility());
             case DEPARTURE -> true;
-            case PLACEMENT -> getRank(member.nodeId) < getRank(loop.nodeId) && isReady(member) && !member.isSlowerThanLeader();
+            case PLACEMENT ->
+                getRank(member.nodeId) < getRank(loop.nodeId) && isReady(member) && !member.isSlowerThanLeader();
         };
     }
 

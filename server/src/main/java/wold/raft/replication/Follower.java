@@ -213,8 +213,7 @@ public final class Follower {
         if (sourceId == NO_NODE) {
             return;
         }
-        boolean isBusy = loop.isShuttingDown
-                || group.applier.hasBacklog();
+        boolean isBusy = loop.isShuttingDown || group.applier.hasBacklog();
         loop.outbox
                 .beginMessage(sourceId, group.shard, RaftMessage.ACKNOWLEDGEMENT)
                 .writeVarint(group.getTerm())

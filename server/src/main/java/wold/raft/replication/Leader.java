@@ -154,7 +154,9 @@ public final class Leader {
         boolean needsFullVoters = weightWithSpace < requiredWeight;
         isQuorumReserveLow = needsFullVoters && hasLowReserve;
         for (Progress member : members) {
-            member.limitDiskUse(member.isVoter() && (needsFullVoters || loop.getEligibility() == LeaderEligibility.BLOCKED_DISK), deletionIndex);
+            member.limitDiskUse(
+                    member.isVoter() && (needsFullVoters || loop.getEligibility() == LeaderEligibility.BLOCKED_DISK),
+                    deletionIndex);
         }
     }
 

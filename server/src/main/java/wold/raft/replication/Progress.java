@@ -155,7 +155,8 @@ public final class Progress {
         return isVoter()
                 && (flags & (RaftMessage.RECOVERING_FLAG | RaftMessage.BUSY_FLAG)) == 0
                 && isCaughtUp()
-                && (!getEligibility().isWorseThan(LeaderEligibility.STARVED) || loop.getEligibility().isWorseThan(getEligibility()));
+                && (!getEligibility().isWorseThan(LeaderEligibility.STARVED)
+                        || loop.getEligibility().isWorseThan(getEligibility()));
     }
 
     /** Returns whether clients would notice that this member is a slower leader than the present one. */

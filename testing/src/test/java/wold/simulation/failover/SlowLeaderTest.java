@@ -6,10 +6,10 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
 import org.junit.jupiter.api.Test;
-import wold.raft.LeaderEligibility;
-import wold.raft.RaftHost;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.raft.LeaderEligibility;
+import wold.raft.RaftHost;
 import wold.simulation.OpenLoad;
 import wold.simulation.OpenLoad.Phase;
 import wold.simulation.SimulatedMachine;
