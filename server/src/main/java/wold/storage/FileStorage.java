@@ -16,6 +16,7 @@ import wold.runtime.PriorityTask;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
 import wold.storage.file.AnonymousMemory;
+import wold.storage.file.CheckpointExecutor;
 import wold.storage.file.FileDisk;
 import wold.storage.file.Libc;
 import wold.storage.file.MarkerSeal;

@@ -18,6 +18,7 @@ import wold.storage.environment.StallDetectingDisk;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
+import wold.storage.file.CheckpointExecutor;
 import wold.storage.wal.WriteAheadLog;
 
 /** One node's write-ahead log and item store. It starts no threads; see {@link StorageEnvironment}. */

@@ -1,4 +1,4 @@
-package wold.storage;
+package wold.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package wold.storage;
+package wold.storage.file;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * Other processes starve that thread far more than the loops, which then wait for its locks and its checkpoints. A thread
  * cannot raise its priority without privileges, so a starved node uses a second one (journal/slow-leaders.md).
  */
-final class CheckpointExecutor implements Executor {
+public final class CheckpointExecutor implements Executor {
     private static final long RAISED_PRIORITY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Executor lowPriorityThread;
@@ -17,13 +17,13 @@ final class CheckpointExecutor implements Executor {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private volatile long raisedUntilNanos = System.nanoTime();
 
-    CheckpointExecutor(Executor lowPriorityThread, Executor normalPriorityThread) {
+    public CheckpointExecutor(Executor lowPriorityThread, Executor normalPriorityThread) {
         this.lowPriorityThread = lowPriorityThread;
         this.normalPriorityThread = normalPriorityThread;
     }
 
     /** Applies to the tasks that start within {@link #RAISED_PRIORITY_NANOS}. */
-    void raisePriority() {
+    public void raisePriority() {
         raisedUntilNanos = System.nanoTime() + RAISED_PRIORITY_NANOS;
     }
 
