@@ -2,26 +2,80 @@
 
 ## Problem
 
-On f33c1e6 every quorum included the leader's own sync. With syncs that took 300 ms longer, 0.3% of the purchases were on time. Two followers now commit without the leader (6d1cceb).
+On f33c1e6 every quorum included the leader's own sync. With syncs that took 300 ms longer, 0.3% of the purchases were on time, no leader moved, and nothing reported the disk.
+Four busy processes on a leader's two cores cost 3.3 and 4.8 s of traffic: the controller needed 5 to 9 s to shed the leaders, and in one run returned 29 of them during the fault.
 
-## What depends on the leader's sync
+All runs have one two-core node per site with one loop, 4 GiB and TLS, round trips of 40, 60 and 80 ms, and the `wold` client. A second of traffic is the late purchases divided by the rate.
+**Only the results at the end have three runs.** The other figures are single runs at 20,000/s on a shared machine, or with a * at 25,000/s on an idle one.
+
+## A slow disk
+
+Each step removed one bottleneck and showed the next. The leader's syncs take 300 ms longer.
+
+| step | result | next bottleneck |
+| --- | --- | --- |
+| Two followers commit without the leader (6d1cceb) | 76%* and 82% on time | A group commit had at most 8 MiB and takes two syncs, so the log wrote 14 MB/s of the 20 that arrived. The queue filled the heap, and collections took 30% of a core |
+| The group's limit is 1/56 of the storage memory | 85%; collections take 10%. Between checkpoints, about 55 hot purchases per second are late | The leader applied only what it had synced, so marks, attempts and their budgets lived for a second |
+| A serving leader applies in memory at the commit | 88%; collections take 2%, and about 6 hot purchases per second are late | A checkpoint took two syncs for each of 16 files, and shared its thread with merges. Writes are paced by it |
+| No directory sync for a new file, merges yield to an urgent checkpoint, and both followers get the priority path | Only hot purchases were late during the next checkpoint. These three were not measured separately | A mark lasts 60 ms instead of 40, and clients of the other sites wait for the leader's reply |
+
+Wrong guess: deferred application alone explained the collections. Applying early with the old group limit gave 59%*.
+
+**Moving the leaders at once was worse than staying:** 95.2%*, with the old group limit. The other two sites are 80 ms apart, so about 200 hot purchases per second were late, and the move itself cost
+a second of traffic. Its cause was not traced; the new leader's admission window starts small. So a leader with a slow disk leaves only after 2 s of refusals. Both variants were one-line switches, and were not kept.
+
+### What depends on the leader's sync
 
 | user | rule | check |
 | --- | --- | --- |
 | The commit index | The leader counts only with what it has synced | `LEADER_COUNTS_AFTER_SYNC` in `ReplicaModel`; mutation `LEADER_WAITS_FOR_SYNC` |
 | A recovering winner | It serves only once its first entry is synced. Otherwise its crash and one more lost disk stop the shard | `SERVE_AFTER_SYNC`, in the model and as a mutation |
-| Applied state | The leader applies, and so snapshots, only what it has synced | Mutation `LEADER_APPLIES_AFTER_SYNC` |
+| Applied state | It reaches no disk and no other node before the log's sync. Followers have always applied in memory before theirs. The model has no store | Mutations `CHECKPOINT_AFTER_SYNC` and `SNAPSHOT_AFTER_SYNC` |
 | Followers' inference, notices, reads from another site | Unchanged: they need the leader's sync report. Otherwise the commit index arrives with the next append, and the leader's own reply answers the client | `INFERENCE_WAITS_FOR_REPORT` |
 | Log compaction | Followers keep what the leader's disk lacks, or its crash would need a snapshot | `RETAIN_FOR_UNSYNCED_LEADER` |
 | The witness | It already waited for the local sync, so such a crash does not make the replica incomplete | `SyncOverlapTest.leaderThatCrashesBeforeItsSyncStillVotes` |
-| A transfer | The order waits for the leader's sync or for the commit, whichever comes first | `PlannedTransferTest` |
+| A transfer | The order waits for the leader's sync or for the commit, whichever comes first | `SlowLeaderTest.staysOnTimeWhenTheLeadersDiskStops` |
 
 The simulator's fault `CRASH_WITH_UNSYNCED_LOG` slows a disk, kills the process or cuts the power, and then isolates one follower.
 
+## One eligibility
+
+Raft had a lag rule and three disk flags, and the controller had its own test for starvation. `EligibilityMeter` now yields one ordered value, which followers state in acknowledgements
+([rules](../docs/replication.md#slow-leaders)). The controller only records that a starved node's leaders have left, for weights and for the backoff of their return. It still sheds a node
+that its own load saturates, since that needs the other leaders' headroom. T4 belongs to that rule, and remains.
+
+A [first local rule](stable-leadership.md#leaving-a-slow-node) failed because a loop could not tell a slow machine from its own overload. Lag cannot: a starved leader lagged by 6 ms, like an overloaded one.
+The share of the time in which the loop waits for a core can:
+
+| loop | wait for a core, in samples of 100 ms |
+| --- | --- |
+| Healthy leader or follower | Mostly 0 to 20% |
+| Starved leader | 50 to 60% |
+| Starved follower | 30 to 55% |
+
+So the same measure keeps leaders away after the delay has ended. Under an overload of 50,000/s, no leader moved. A leader leaves only if some voter is not even contended, because nodes
+that share cores would otherwise pass the leaders around.
+
+| four busy processes | seconds of traffic | cause of the rest |
+| --- | --- | --- |
+| Leaders leave by themselves | 0.67 in 25 s; 1.4* in 40 s | The checkpoint thread, at nice 12, got almost no time. The follower stopped acknowledging, and its loop lagged by up to 170 ms |
+| That thread always at nice 0 | 0.25 in 30 s | The onset. Not kept, because its cost to a healthy node was not measured |
+| Normal priority only while starved | 0.54 in 40 s | 0.27 at the onset, and 0.25 around a collector pause of 156 ms on the starved node, which is still the gateway of a third of the clients |
+
+The stepwise return stalled at 70 of 121 leaders, because a loop's busy share barely falls with its load. After starvation, all leaders now return together.
+
+**Costs.** An acknowledgement has one more byte. A node that stays starved keeps a third of its replicas, and their leaders stay in the second site; before, they returned once its weight had fallen.
+The log's frame buffer can grow to 128 MiB instead of 16. `/ready` names the cause but stays 200, because all nodes can be slow at once.
+
 ## Results
 
-With one two-core node per site, single runs had 82% on time at 20,000/s and 76% at 25,000/s; the target is 99.9%. Both builds also had a prototype that moved the leaders during the fault. Three bottlenecks remain:
+Three alternating runs at 25,000/s, with a ramp of 14 s and a fault of 25 s. The three events ran at once on separate cores of one machine. Every audit passed, and **every target was missed**.
 
-- A group commit has at most 8 MiB and takes two syncs, so the log writes 14 MB/s of the 20 that arrive. The queue fills the heap, and collections take 30% of a core.
-- Marks, attempts and their budgets live until the leader applies them, for about a second.
-- A checkpoint takes two syncs for each of 16 files, and shares its thread with merges. Writes are paced by it.
+| event | target | f33c1e6 | with these changes |
+| --- | --- | --- | --- |
+| Syncs +300 ms, on time | 99.9% | 0.3, 0.3 and 0.5% | 88.3, 91.9 and 97.9% |
+| Syncs +100 ms, on time | 99.9% | 46.3, 47.0 and 44.8% | 88.2, 82.8 and 89.3% |
+| Four busy processes, traffic | 0.5 s | 2.6, 2.1 and 5.2 s | 6.4, 4.5 and 3.3 s |
+
+The leaders left in five of the six runs with a slow disk, and most late purchases came after that. Which rule moved them was not recorded. Three of the new build's nine runs had hundreds or thousands of late purchases
+before the fault, and none of f33c1e6's. That build has the other changes of 0.4.0 too, and its capacity was not measured, so the rate may have been well above 70% of it.

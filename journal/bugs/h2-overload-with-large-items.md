@@ -52,3 +52,5 @@ Such a transaction writes 7 KB of log. A slow disk thus bounds the rate, but a h
 guards the rate on a slow disk, and passed before the fix too.
 `recoversOnAStarvedCheckpointThreadDuringMerges` is expected to fail, with 75% on time. It charges the leader's checkpoint thread for each byte that it writes.
 Its control ends the overload before the first merges, and passes. Goodput also recovers in that model if merges run on an executor that is not charged.
+
+**Later change.** Merges without a backlog now yield to an urgent checkpoint ([slow-leaders.md](../slow-leaders.md)), and that test passes. The runs with 2 KB items were not repeated.
