@@ -2,6 +2,7 @@ package wold.storage.file;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import wold.storage.environment.LowPriorityExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * Other processes starve that thread far more than the loops, which then wait for its locks and its checkpoints. A thread
  * cannot raise its priority without privileges, so a starved node uses a second one (journal/slow-leaders.md).
  */
-public final class CheckpointExecutor implements Executor {
+public final class CheckpointExecutor implements LowPriorityExecutor {
     private static final long RAISED_PRIORITY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Executor lowPriorityThread;
@@ -23,6 +24,7 @@ public final class CheckpointExecutor implements Executor {
     }
 
     /** Applies to the tasks that start within {@link #RAISED_PRIORITY_NANOS}. */
+    @Override
     public void raisePriority() {
         raisedUntilNanos = System.nanoTime() + RAISED_PRIORITY_NANOS;
     }
