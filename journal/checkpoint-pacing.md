@@ -28,6 +28,23 @@ An eighth of the space is released at once. With more than a fifth, writes at 80
 used that part. Progress counts bytes and not shards, because one shard can hold nearly all rows. A checkpoint now starts at 45% instead of 50%, so
 that the next one can start when it ends.
 
+## Pauses below the disk's capacity
+
+`OverloadTest.holdsTheRateThatASlowDiskSustainsUnderOverloadWithLargeItems` failed after unrelated changes, and for a quarter of other seeds before them. Its recovery runs at 87% of
+the capacity. A trace showed writes passing in bursts, with pauses of up to 160 ms until the checkpoint released more space. The admission level took each pause for a standing queue and fell
+below the ranks of retries, so a request that was refused once could be refused for its whole second. All rows are simulated, and the test is unchanged.
+
+| change, each alone | seeds that miss 99.9% | seeds with refusals in the recovery | goodput under overload, per second |
+| --- | --- | --- | --- |
+| None | 3 of 16 | 15 | 646 to 737 |
+| A quarter of the space at once | 5 of 16 | 14 | 656 to 799 |
+| The pace counts log bytes that are not yet written | 4 of 16 | 16 | 639 to 761 |
+| A step continues across shards until it has 256 KiB | 16 of 16 | 16 | 1,490 to 1,740 |
+| The first 50 ms of a pause are no queueing delay | 5 of 24 | 19 | 642 to 845 |
+| **The first 100 ms are none** | 1 of 24 | 4 | 646 to 885 |
+
+The larger steps ended in a stall of all writes for over a second, in 10 of the 16 seeds. The likely cause is that checkpoints stop altogether at a compaction backlog, which nothing paces. That was not traced.
+
 ## Left
 
 The leader allocates about 60 KB for such a transaction, in a dozen copies of its items. Its collector took 0.4 to 1 core in these bursts,

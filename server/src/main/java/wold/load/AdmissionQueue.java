@@ -31,6 +31,12 @@ public final class AdmissionQueue {
     /** "Recently" is this many control intervals, which is the latency at which the window closes. */
     private static final int HISTORY_INTERVAL_COUNT = 14;
 
+    /**
+     * A checkpoint releases space in steps, so writes pause for this long even below the disk's capacity. Only a longer
+     * pause counts as queueing delay (journal/checkpoint-pacing.md).
+     */
+    private static final long CHECKPOINT_PAUSE_NANOS = 100_000_000;
+
     /** The leader site's CPU time for a write. */
     private static final long WRITE_COST_NANOS = 4_000;
 
@@ -179,7 +185,11 @@ public final class AdmissionQueue {
 
     /** The recent rate understates the capacity of a loop that was idle, so the oldest write's wait bounds the result. */
     long getDelayNanos() {
-        return writes.isEmpty() ? 0 : Math.min(estimateDrainNanos(), clock.getNanos() - writes.getFirst().arrivalNanos);
+        if (writes.isEmpty()) {
+            return 0;
+        }
+        long waitNanos = clock.getNanos() - writes.getFirst().arrivalNanos;
+        return Math.min(estimateDrainNanos(), Math.max(0, waitNanos - (hasCheckpointBacklog ? CHECKPOINT_PAUSE_NANOS : 0)));
     }
 
     private long estimateDrainNanos() {
