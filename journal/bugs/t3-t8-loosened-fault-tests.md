@@ -90,3 +90,10 @@ A model that had made none of these changes read each one.
 | The last liveness check resends its token ([H70](h70-liveness-check-conflicts.md)) | As strict. The old client broke the documented retry rule. One timeout of 60 s still covers all tokens |
 | `MemorySnapshotFault` postpones some snapshots ([L3](l3-memory-snapshot.md)) | As strict within the fault model. It excludes only the state in which the simulated crash loses an entry that the restored process commits |
 | `HandoverConflictTest` and four cases of `FalseConflictTest` no longer expect a writer to outlast a lost or late `Resolve` ([L25](l25-false-conflicts.md)) | Weaker about harmless conflicts, because the wait that they asserted was removed on purpose. They now bound those conflicts to 600 ms around a leader change, and a loser's wait to 160 ms and one query |
+| `SlowLinkTest` lets clock stamps bypass its queue ([H55](h55-catch-up-on-a-slow-link.md)) | Follows the product, which now sends them on the probe connection |
+| `ProgressTest` tries its write at 44 offsets | Stricter |
+| The quiescence check and `LargeOutcomeTest` ignore an entry that only advances the timestamp | As strict for every other entry. Idle logs now grow |
+| `CounterWorkload` and `ExpiryWorkload` accept `DuplicateRequestException` | The outcome that it names is audited like a reply. `CounterWorkload` does not check that the error was due |
+| `SeedRunner` advances the wall clocks by a day before it requires an empty ledger | Weaker: a record now stays until the wall clocks have passed its date |
+| `TokenLedgerTest` allows 72 bytes for an unsigned token, a removal 10 s later and 20 steps for a resize | Weaker limits on cost, which now include the index. The retention checks are unchanged |
+| `DelayedResendTest` loses three tests of clock readings | Their mechanism is gone. Resend tests replace two; the one with a suspension has no replacement |
