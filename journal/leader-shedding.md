@@ -8,8 +8,6 @@ to the second site, and [was off](stable-leadership.md#leaving-a-slow-node) beca
 
 ## Shedding
 
-The rule for starved nodes was later replaced ([slow-leaders.md](slow-leaders.md)).
-
 The map has one bit per shard that exchanges its first two sites. The controller sets the bits, because only it can compare nodes: a loop
 that decided by itself had already been tried and reverted. [docs/placement.md](../docs/placement.md#saturated-nodes) has the rules. Each
 came from a failure of a simpler one:

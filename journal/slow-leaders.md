@@ -34,11 +34,13 @@ a second of traffic. Its cause was not traced; the new leader's admission window
 | Followers' inference, notices, reads from another site | Unchanged: they need the leader's sync report. Otherwise the commit index arrives with the next append, and the leader's own reply answers the client | `INFERENCE_WAITS_FOR_REPORT` |
 | Log compaction | Followers keep what the leader's disk lacks, or its crash would need a snapshot | `RETAIN_FOR_UNSYNCED_LEADER` |
 | The witness | It already waited for the local sync, so such a crash does not make the replica incomplete | `SyncOverlapTest.leaderThatCrashesBeforeItsSyncStillVotes` |
-| A transfer | The order waits for the leader's sync or for the commit, whichever comes first | `SlowLeaderTest.staysOnTimeWhenTheLeadersDiskStops` |
+| A transfer | The order waits for the leader's sync or for the commit, whichever comes first | `PlannedTransferTest` |
 
 The simulator's fault `CRASH_WITH_UNSYNCED_LOG` slows a disk, kills the process or cuts the power, and then isolates one follower.
 
-## One eligibility
+## One eligibility (reverted)
+
+Commits 7ce6a4d1 to 27a9662f hold this design. They were reverted, because the [alternating runs](#results) showed no gain for a starved node, and leaders left slow disks at a loss.
 
 Raft had a lag rule and three disk flags, and the controller had its own test for starvation. `EligibilityMeter` now yields one ordered value, which followers state in acknowledgements
 ([rules](../docs/replication.md#slow-leaders)). The controller only records that a starved node's leaders have left, for weights and for the backoff of their return. It still sheds a node
@@ -71,7 +73,7 @@ The log's frame buffer can grow to 128 MiB instead of 16. `/ready` names the cau
 
 Three alternating runs at 25,000/s, with a ramp of 14 s and a fault of 25 s. The three events ran at once on separate cores of one machine. Every audit passed, and **every target was missed**.
 
-| event | target | f33c1e6 | with these changes |
+| event | target | f33c1e6 | with the quorum and the eligibility |
 | --- | --- | --- | --- |
 | Syncs +300 ms, on time | 99.9% | 0.3, 0.3 and 0.5% | 88.3, 91.9 and 97.9% |
 | Syncs +100 ms, on time | 99.9% | 46.3, 47.0 and 44.8% | 88.2, 82.8 and 89.3% |

@@ -10,8 +10,6 @@ tests:
       - {series: 'wold_ready{job="wold",instance="a0"}', values: '1x30'}
       - {series: 'process_start_time_seconds{job="wold",instance="a0"}', values: '0x30'}
       - {series: 'wold_storage_refuses_writes{job="wold",instance="a0"}', values: '0x30'}
-      - {series: 'wold_slow_disk{job="wold",instance="a0"}', values: '0x30'}
-      - {series: 'wold_starved{job="wold",instance="a0"}', values: '0x30'}
       - {series: 'wold_disk_free_bytes{job="wold",instance="a0"}', values: '1000000000-150000x30'}
       - {series: 'wold_write_buffer_bytes{job="wold",instance="a0"}', values: '200000000x30'}
       - {series: 'wold_requests_total{result="success",job="wold",instance="a0"}', values: '0+1000x30'}
@@ -35,8 +33,6 @@ tests:
       - {series: 'wold_ready{job="wold",instance="a0"}', values: '0x30'}
       - {series: 'process_start_time_seconds{job="wold",instance="a0"}', values: '0+60x30'}
       - {series: 'wold_storage_refuses_writes{job="wold",instance="a0"}', values: '1x30'}
-      - {series: 'wold_slow_disk{job="wold",instance="a0"}', values: '1x30'}
-      - {series: 'wold_starved{job="wold",instance="a0"}', values: '1x30'}
       - {series: 'wold_disk_free_bytes{job="wold",instance="a0"}', values: '1000000000-200000x30'}
       - {series: 'wold_write_buffer_bytes{job="wold",instance="a0"}', values: '200000000x30'}
       - {series: 'wold_requests_total{result="success",job="wold",instance="a0"}', values: '0+1000x30'}
@@ -86,18 +82,6 @@ tests:
           - exp_labels: {severity: critical, job: wold, instance: a0}
             exp_annotations:
               summary: The disk is full, or checkpoints lag. Free space or add nodes.
-      - alertname: WoldSlowDisk
-        eval_time: 20m
-        exp_alerts:
-          - exp_labels: {severity: warning, job: wold, instance: a0}
-            exp_annotations:
-              summary: The disk is slow, so commits wait for the other two sites. Replace it, or move its other users.
-      - alertname: WoldNodeStarved
-        eval_time: 20m
-        exp_alerts:
-          - exp_labels: {severity: warning, job: wold, instance: a0}
-            exp_annotations:
-              summary: The node gets too little CPU time to lead. Find what else runs on its cores.
       - alertname: WoldDiskFilling
         eval_time: 20m
         exp_alerts:

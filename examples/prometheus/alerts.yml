@@ -37,16 +37,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The disk is full, or checkpoints lag. Free space or add nodes.
-      - alert: WoldSlowDisk
-        expr: avg_over_time(wold_slow_disk[5m]) > 0.5
-        labels: {severity: warning}
-        annotations:
-          summary: The disk is slow, so commits wait for the other two sites. Replace it, or move its other users.
-      - alert: WoldNodeStarved
-        expr: avg_over_time(wold_starved[5m]) > 0.5
-        labels: {severity: warning}
-        annotations:
-          summary: The node gets too little CPU time to lead. Find what else runs on its cores.
       - alert: WoldDiskFilling
         # A node refuses writes below its reserve of 512 MiB plus its write buffers.
         expr: predict_linear(wold_disk_free_bytes[6h], 24 * 3600) < 512 * 2^20 + max_over_time(wold_write_buffer_bytes[6h])

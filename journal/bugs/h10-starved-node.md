@@ -62,8 +62,3 @@ With that site down, it lowered the weight of the third site's healthy node, whi
 leadership to the first running candidate. The case was not run on real nodes.
 
 **Cost.** None.
-
-## Leaders that leave by themselves
-
-A starved leader no longer waits for the controller, and gets no leaders back while it is slow. [slow-leaders.md](../slow-leaders.md) has the design and the runs.
-The case with a lost site is still expected to fail.

@@ -18,7 +18,6 @@ import wold.routing.Topology;
  * @param busyPercent the share of the time in which it ran or was prevented from running
  * @param lagMillis how late its recent ticks ran
  * @param admittedPercent the share of first attempts that its gateway admits, by the levels of all nodes
- * @param isStarved whether its leaders leave it for lack of CPU time, which they decide themselves
  */
 public record Health(
         List<Integer> unreadyCountBySite,
@@ -27,10 +26,8 @@ public record Health(
         int cpuPercent,
         int busyPercent,
         int lagMillis,
-        int admittedPercent,
-        boolean isStarved) {
-    public static final Health IDLE =
-            new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, 0, 100, false);
+        int admittedPercent) {
+    public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, 0, 100);
 
     /** The bound of {@code saturatedMillis}. */
     public static final int MAX_SATURATED_MILLIS = 2_750;
@@ -38,12 +35,13 @@ public record Health(
     /** Longer than the backlog of a pause or of a step in the load lasts. */
     private static final int SUSTAINED_SATURATION_MILLIS = 2_500;
 
+    private static final int STARVED_SATURATION_MILLIS = 1_750;
     private static final int NEGLIGIBLE_SATURATION_MILLIS = 250;
     private static final int MIN_CPU_BOUND_PERCENT = 50;
 
-    /** Returns whether the saturation has outlasted the backlog of a pause and of a step in the load. */
-    public boolean isSaturated() {
-        return saturatedMillis >= SUSTAINED_SATURATION_MILLIS;
+    /** Returns whether the saturation has outlasted the backlog of a pause and, unless {@code isStarved}, of a step in the load. */
+    public boolean isSaturated(boolean isStarved) {
+        return saturatedMillis >= (isStarved ? STARVED_SATURATION_MILLIS : SUSTAINED_SATURATION_MILLIS);
     }
 
     /** Returns whether new work starts without a delay. After a short saturation, neither this nor the former holds. */
@@ -71,8 +69,7 @@ public record Health(
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readVarint(),
-                reader.readVarint(),
-                reader.readBoolean());
+                reader.readVarint());
     }
 
     void writeTo(ByteWriter writer) {
@@ -81,7 +78,7 @@ public record Health(
         }
         writer.writeVarint(leaderCount).writeVarint(saturatedMillis);
         writer.writeVarint(cpuPercent).writeVarint(busyPercent);
-        writer.writeVarint(lagMillis).writeVarint(admittedPercent).writeBoolean(isStarved);
+        writer.writeVarint(lagMillis).writeVarint(admittedPercent);
     }
 
     public Health mergeWith(Health other) {
@@ -94,7 +91,6 @@ public record Health(
                 Math.max(cpuPercent, other.cpuPercent),
                 Math.max(busyPercent, other.busyPercent),
                 Math.max(lagMillis, other.lagMillis),
-                Math.min(admittedPercent, other.admittedPercent),
-                isStarved || other.isStarved);
+                Math.min(admittedPercent, other.admittedPercent));
     }
 }

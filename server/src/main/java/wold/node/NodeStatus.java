@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.load.Refusal;
 import wold.metadata.ClusterMap;
-import wold.raft.LeaderEligibility;
 import wold.raft.RaftStatistics;
 import wold.raft.ReplicaStatus;
 import wold.routing.Member;
@@ -47,7 +46,6 @@ public record NodeStatus(
             boolean hasClusterTime,
             @Nullable String joinRefusal,
             LoopStorage.Pressure pressure,
-            LeaderEligibility eligibility,
             double admissionLevel,
             Map<Refusal, Long> refusalCounts,
             long expiredItemCount,
@@ -84,18 +82,6 @@ public record NodeStatus(
     /** Returns whether a node without replicas finds no leader for many shards. */
     public boolean lacksLeaders() {
         return loops.stream().anyMatch(Loop::lacksLeaders);
-    }
-
-    /** Returns whether a loop has slow syncs, or a disk operation is overdue. */
-    public boolean hasSlowDisk() {
-        return loops.stream()
-                .map(Loop::eligibility)
-                .anyMatch(eligibility ->
-                        eligibility == LeaderEligibility.SLOW_DISK || eligibility == LeaderEligibility.BLOCKED_DISK);
-    }
-
-    public boolean isStarved() {
-        return loops.stream().anyMatch(loop -> loop.eligibility() == LeaderEligibility.STARVED);
     }
 
     public boolean isDiskBlocked() {

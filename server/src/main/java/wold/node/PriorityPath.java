@@ -27,13 +27,10 @@ final class PriorityPath {
         this.prioritizeSync = prioritizeSync;
     }
 
-    /**
-     * Gives priority to this iteration's entries of {@code shard}, at the followers that complete the nearest quorum. With
-     * {@code hasSlowDisk}, that quorum lacks this node.
-     */
-    void prioritizeEntries(int shard, boolean hasSlowDisk) {
+    /** Gives priority to this iteration's entries of {@code shard}, at the followers that complete the nearest quorum. */
+    void prioritizeEntries(int shard) {
         Topology topology = cache.getMap().topology();
-        int remainingCount = topology.getSlotCount() / 2 + (hasSlowDisk ? 1 : 0);
+        int remainingCount = topology.getSlotCount() / 2;
         for (int followerId : topology.getCandidates(shard)) {
             if (remainingCount > 0 && followerId != nodeId && !peers.isSuspected(followerId)) {
                 remainingCount--;

@@ -185,7 +185,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(boolean isQueueing, boolean isRefusing, long lagNanos, int admittedPercent, boolean isStarved) {
+    public void tick(boolean isQueueing, boolean isRefusing, long lagNanos, int admittedPercent) {
         ClusterMap map = context.getMap();
         if (map.version() != appliedVersion) {
             appliedVersion = map.version();
@@ -196,7 +196,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             }
         }
         collaborators.router().tick();
-        health.tick(isQueueing, isRefusing, lagNanos, admittedPercent, isStarved);
+        health.tick(isQueueing, isRefusing, lagNanos, admittedPercent);
         context.timers().tick();
         expiry.tick();
     }

@@ -49,7 +49,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     private long tickClockNanos;
     private long epochRenewalNanos;
-    private long lastSyncNanos;
     private boolean isBacklogScheduled;
 
     /** Learns each value of {@link #getLeaderId}, which starts as {@code PeerStatus.NO_NODE}. Must not call the host. */
@@ -113,7 +112,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         long elapsedNanos = Math.min(clockNanos - tickClockNanos, maintenanceNanos);
         loop.nowNanos += elapsedNanos;
         tickClockNanos = clockNanos;
-        pollDisk(elapsedNanos);
+        loop.isDiskFull = loop.storage.getPressure() == LoopStorage.Pressure.DISK_FULL;
+        long maxStallNanos = 2 * loop.settings.heartbeatNanos();
+        loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > maxStallNanos;
+        loop.hasBlockedDiskOperation = loop.storage.getStallNanos() > maxStallNanos;
         pollRollback();
         pollPeers();
         for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {
@@ -133,12 +135,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.syncReports.expireSources();
     }
 
-    public EligibilityMeter getEligibilityMeter() {
-        return loop.eligibilityMeter;
-    }
-
     /** Reports how late the loop's recent ticks ran on average. While that is long, leaders are slow to move here. */
     public void recordMeanLoopLag(long nanos) {
+        loop.updateStarvation(nanos);
         if (nanos > MAX_MEAN_LAG_NANOS) {
             loop.recordLag();
         }
@@ -321,11 +320,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void onSynced(long batch) {
-        if (loop.nowNanos - lastSyncNanos > loop.settings.retryNanos()) {
-            // One sync of the disk completes several batches.
-            lastSyncNanos = loop.nowNanos;
-            loop.eligibilityMeter.recordSync(loop.syncQueue.getStallNanos());
-        }
         loop.syncQueue.recordSync(batch);
         loop.unsyncedPositions.onSynced(batch);
         loop.syncQueue.runSyncedTasks();
@@ -376,16 +370,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             loop.groupCount++;
         }
         return group;
-    }
-
-    /** A leader whose sync is overdue has one heartbeat interval to transfer its shards, before it falls silent. */
-    private void pollDisk(long elapsedNanos) {
-        long heartbeatNanos = loop.settings.heartbeatNanos();
-        long syncStallNanos = loop.syncQueue.measureStallNanos(elapsedNanos);
-        loop.isDiskFull = loop.storage.getPressure() == LoopStorage.Pressure.DISK_FULL;
-        loop.isDiskStalled = syncStallNanos > 2 * heartbeatNanos;
-        loop.eligibilityMeter.recordDiskState(
-                loop.isDiskFull, syncStallNanos > heartbeatNanos || loop.storage.getStallNanos() > 2 * heartbeatNanos);
     }
 
     private void pollRollback() {

@@ -29,6 +29,10 @@ public final class RaftLoop {
     private static final int COMPILATION_HEARTBEATS = 60;
 
     private static final int INITIAL_ENTRY_BYTES = 1024;
+    /** Admission control keeps the iterations of a merely overloaded loop far shorter. */
+    private static final long STARVED_LAG_NANOS = 45_000_000;
+    /** After a single pause, the mean lag is below {@link #STARVED_LAG_NANOS} again within 200 ms. */
+    private static final long MIN_STARVED_DURATION_NANOS = 500_000_000;
 
     public final LoopContext context;
     public final int nodeId;
@@ -46,7 +50,6 @@ public final class RaftLoop {
     public final @Nullable RaftGroup[] groupsByShard;
     public final GroupPrefetcher prefetcher;
     final SpillRing spillRing;
-    public final EligibilityMeter eligibilityMeter = new EligibilityMeter();
     public final SyncQueue syncQueue = new SyncQueue();
     public final UnsyncedPositions unsyncedPositions = new UnsyncedPositions(this);
     public final SyncReports syncReports = new SyncReports(this);
@@ -74,6 +77,8 @@ public final class RaftLoop {
     public ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
     long laggingUntilNanos;
     long uncompiledUntilNanos = Long.MIN_VALUE;
+    private long highLagStartNanos = Long.MAX_VALUE;
+    private boolean isStarved;
     /** The rollbacks after which this loop has stopped leading. */
     public int handledRollbackCount;
 
@@ -89,6 +94,10 @@ public final class RaftLoop {
     /** Whether a sync of the log is overdue. The replicas then neither replicate nor campaign. */
     public boolean isDiskStalled;
 
+    /** Whether any disk operation is overdue. The replicas still lead if no other member can. */
+    public boolean hasBlockedDiskOperation;
+
+    /** A leader with a full disk refuses every write, so it transfers its shards, and takes none. It still campaigns. */
     public boolean isDiskFull;
 
     long logBytes;
@@ -149,8 +158,15 @@ public final class RaftLoop {
         return nowNanos < laggingUntilNanos;
     }
 
-    public LeaderEligibility getEligibility() {
-        return eligibilityMeter.getEligibility();
+    /** Returns whether the loop is so slow that it should get no leaders that another voter can take. */
+    public boolean isStarved() {
+        return isStarved;
+    }
+
+    void updateStarvation(long meanLagNanos) {
+        long clockNanos = context.clock().getNanos();
+        highLagStartNanos = meanLagNanos > STARVED_LAG_NANOS ? Math.min(highLagStartNanos, clockNanos) : Long.MAX_VALUE;
+        isStarved = clockNanos - highLagStartNanos > MIN_STARVED_DURATION_NANOS;
     }
 
     void recordLag() {
@@ -199,5 +215,10 @@ public final class RaftLoop {
 
     public Configuration getInitialConfiguration(int shard) {
         return Configuration.createInitial(placement.getInitialVoters(shard));
+    }
+
+    /** Returns whether the state of the disk requires leaders to move to other nodes. */
+    public boolean isDiskDegraded() {
+        return isDiskFull || hasBlockedDiskOperation;
     }
 }

@@ -38,10 +38,7 @@ final class ReplicaStatuses {
                 group.getAppliedIndex(),
                 leader == null ? 0 : leader.getMaxLagEntries(),
                 leader == null ? List.of() : leader.listMemberIds(member -> member.isVoter() && member.isCaughtUp()),
-                leader == null
-                        ? List.of()
-                        : leader.listMemberIds(
-                                member -> member.canLead() && !member.isWarmingUp() && !member.isSlowerThanLeader()),
+                leader == null ? List.of() : leader.listMemberIds(member -> member.canLead() && !member.isWarmingUp()),
                 waitReason,
                 awaitedNodeId,
                 (waitReason == WaitReason.ELECTION || waitReason == WaitReason.FIRST_COMMIT)

@@ -16,7 +16,6 @@ import wold.runtime.PriorityTask;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
 import wold.storage.file.AnonymousMemory;
-import wold.storage.file.CheckpointExecutor;
 import wold.storage.file.FileDisk;
 import wold.storage.file.Libc;
 import wold.storage.file.MarkerSeal;
@@ -60,12 +59,12 @@ public final class FileStorage {
         }
         ExecutorService log = createPool("wold-log", 1, onFailure);
         ThreadPoolExecutor checkpoint = createPool("wold-checkpoint", 1, onFailure);
-        ExecutorService starvedCheckpoint = createPool("wold-starved-checkpoint", 1, onFailure);
         ExecutorService maintenance = createPool("wold-maintenance", 1, onFailure);
         ExecutorService read = createPool("wold-read", READ_THREAD_COUNT, onFailure);
+        // Checkpoints and compactions must yield the core to an event loop.
         checkpoint.execute(() -> Libc.lowerThreadPriority(CHECKPOINT_NICENESS));
         Runnable shutdown = () -> {
-            List.of(log, checkpoint, starvedCheckpoint, maintenance, read).forEach(ExecutorService::close);
+            List.of(log, checkpoint, maintenance, read).forEach(ExecutorService::close);
             arena.close();
         };
         return new StorageEnvironment(
@@ -74,7 +73,7 @@ public final class FileStorage {
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
                 AnonymousMemory::prefaultMemory,
                 new PacedExecutor(log, syncIntervalNanos),
-                new CheckpointExecutor(checkpoint, starvedCheckpoint),
+                checkpoint,
                 maintenance,
                 read,
                 shutdown);

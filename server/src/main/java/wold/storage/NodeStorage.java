@@ -18,7 +18,6 @@ import wold.storage.environment.StallDetectingDisk;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
-import wold.storage.environment.LowPriorityExecutor;
 import wold.storage.wal.WriteAheadLog;
 
 /** One node's write-ahead log and item store. It starts no threads; see {@link StorageEnvironment}. */
@@ -107,13 +106,6 @@ public final class NodeStorage implements AutoCloseable {
 
     public LoopStorage getLoopStorage(int loopIndex) {
         return loops.get(loopIndex);
-    }
-
-    /** A loop that other processes starve calls it on every tick. Simulated nodes have no thread priorities. */
-    public void raiseCheckpointPriority() {
-        if (context.environment().checkpointExecutor() instanceof LowPriorityExecutor executor) {
-            executor.raisePriority();
-        }
     }
 
     /** Each loop calls it every few milliseconds. */

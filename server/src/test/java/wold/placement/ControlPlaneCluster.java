@@ -26,8 +26,6 @@ import wold.metadata.MapFiles;
 import wold.metadata.MapStatus;
 import wold.metadata.PlacementSettings;
 import wold.metadata.Seed;
-import wold.raft.EligibilityMeter;
-import wold.raft.LeaderEligibility;
 import wold.raft.ReplicaStatus;
 import wold.raft.log.Configuration;
 import wold.routing.LocalReplicas;
@@ -150,7 +148,7 @@ final class ControlPlaneCluster implements Clock {
     }
 
     /** Counts the shards for which the node is among the first {@code rankCount} candidates. */
-    int countLeaders(int nodeId) {
+    private int countLeaders(int nodeId) {
         FakeNode observer = runningNodes.firstEntry().getValue();
         return (int) IntStream.range(0, observer.host.getMap().topology().getGroupCount())
                 .filter(shard -> observer.getLeaderId(shard) == nodeId)
@@ -173,7 +171,6 @@ final class ControlPlaneCluster implements Clock {
     private final class FakeNode implements Outbox, Network, LocalReplicas, PeerStatus, ResourceMeter {
         private final Member self;
         private final PlacementHost host;
-        private final EligibilityMeter eligibilityMeter = new EligibilityMeter();
         private long cpuNanos;
         private long busyNanos;
 
@@ -213,7 +210,6 @@ final class ControlPlaneCluster implements Clock {
                     () -> false);
             host = new PlacementHost(self, seeds, loop, cache, collaborators, settings);
             host.setResourceMeter(this);
-            eligibilityMeter.setResourceMeter(this);
         }
 
         void tick() {
@@ -222,13 +218,7 @@ final class ControlPlaneCluster implements Clock {
             double cpuFraction = Math.min(1, utilization) * cpuShare;
             cpuNanos += (long) (cpuFraction * MILLISECONDS.toNanos(STEP_MILLIS));
             busyNanos += (long) ((cpuFraction + 1 - cpuShare) * MILLISECONDS.toNanos(STEP_MILLIS));
-            eligibilityMeter.recordLoad(getNanos(), computeLagNanos(utilization), utilization > 1);
-            host.tick(
-                    utilization > 1,
-                    utilization > 1,
-                    computeLagNanos(utilization),
-                    100,
-                    eligibilityMeter.lacksProcessorTime());
+            host.tick(utilization > 1, utilization > 1, computeLagNanos(utilization), 100);
         }
 
         /** The mean wait in an M/D/1 queue with tasks of 1 ms. Admission control bounds it on a saturated node. */
@@ -284,24 +274,12 @@ final class ControlPlaneCluster implements Clock {
 
         @Override
         public int getLeaderId(int shard) {
-            int[] candidateIds = host.getMap().topology().getCandidates(shard);
-            for (int nodeId : candidateIds) {
-                if (!isSuspected(nodeId) && !hasTransferredLeader(nodeId, candidateIds)) {
+            for (int nodeId : host.getMap().topology().getCandidates(shard)) {
+                if (!isSuspected(nodeId)) {
                     return nodeId;
                 }
             }
             return NO_NODE;
-        }
-
-        /** Stands for Raft, whose starved leaders leave without a change of the map. */
-        private boolean hasTransferredLeader(int nodeId, int[] candidateIds) {
-            FakeNode node = runningNodes.get(nodeId);
-            return node != null
-                    && node.eligibilityMeter.requiresHandover()
-                    && Arrays.stream(candidateIds)
-                            .mapToObj(candidateId -> runningNodes.get(candidateId))
-                            .anyMatch(other -> other != null
-                                    && other.eligibilityMeter.getEligibility() == LeaderEligibility.ELIGIBLE);
         }
 
         @Override

@@ -18,11 +18,11 @@ class LoadBalancingTest {
     @Test
     void nodeWithHalfOfItsCpuShedsLeadersWithinSecondsAndKeepsNoneUntilItRecovers() {
         halveCpuOfFirstLeader();
-        cluster.runUntil(4_000, () -> cluster.getUtilization(1) < 1 && countShedShards() > 0);
+        cluster.runUntil(4_000, () -> cluster.getUtilization(1) < 1);
         assertThat(getTopology().getLeaderPlacement().shedShards().stream())
                 .hasSize(64)
                 .allMatch(shard -> getTopology().getCandidates(shard)[0] == 2);
-        for (int second = 0; second < 420; second++) {
+        for (int second = 0; second < 180; second++) {
             cluster.runFor(1_000);
             assertThat(getTopology().getNodes()).allMatch(node -> cluster.getUtilization(node.getId()) < 1);
         }
@@ -38,13 +38,10 @@ class LoadBalancingTest {
     }
 
     @Test
-    void starvedNodeLosesReplicasAndGetsNoLeaderBack() {
+    void shedLeadersReturnToTheirSiteWithinThreeMinutes() {
         halveCpuOfFirstLeader();
-        for (int second = 0; second < 420; second++) {
-            cluster.runFor(1_000);
-            assertThat(cluster.countLeaders(1)).isZero();
-        }
-        assertThat(countShedShards()).isEqualTo(cluster.countReplicas(1)).isLessThan(48);
+        cluster.runFor(183_000);
+        assertThat(countShedShards()).isZero();
         assertMapIsStable();
     }
 
@@ -130,10 +127,8 @@ class LoadBalancingTest {
         setLeaderUtilization(0.6);
         cluster.cpuShareByNodeId.put(1, 0.5);
         cluster.cpuShareByNodeId.put(2, 0.25);
-        for (int second = 0; second < 15; second++) {
-            cluster.runFor(1_000);
-            assertThat(IntStream.of(1, 2, 3).map(cluster::countLeaders)).containsExactly(0, 0, 64);
-        }
+        cluster.runFor(15_000);
+        assertThat(cluster.getHost(3).getMap().version()).isZero();
     }
 
     @Test

@@ -27,8 +27,6 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     private long tickDueNanos;
     private long chargedNanos;
     private long totalChargedNanos;
-    private long stolenNanos;
-    private long meterNanos;
     private long busyUntilNanos;
     private int startedTaskCount = Integer.MAX_VALUE;
 
@@ -81,15 +79,13 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     }
 
     void chargeCpu(long nanos) {
-        chargedNanos += (long) (nanos / (1 - process.machine.stolenTimeShare));
+        chargedNanos += nanos;
         totalChargedNanos += nanos;
     }
 
     @Override
     public ThreadTimes readThreadTimes() {
-        stolenNanos += (long) ((scheduler.getNanos() - meterNanos) * process.machine.stolenTimeShare);
-        meterNanos = scheduler.getNanos();
-        return new ThreadTimes(totalChargedNanos, totalChargedNanos + stolenNanos);
+        return new ThreadTimes(totalChargedNanos, totalChargedNanos);
     }
 
     @Override

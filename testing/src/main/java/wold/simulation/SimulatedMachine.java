@@ -38,9 +38,6 @@ public final class SimulatedMachine {
     /** The CPU time of a step of the commit protocol, such as a vote or a decision. At 0, work takes no time. */
     public long stepCostNanos;
 
-    /** The share of the time in which other processes occupy the core of each loop. Work takes longer accordingly. */
-    public double stolenTimeShare;
-
     /** The time for which each byte that a checkpoint or a merge writes occupies their thread, with its wait for a core. */
     public long checkpointByteCostNanos;
 

@@ -122,9 +122,8 @@ public final class OperatorApi {
 
     private static Response renderReadiness(ProcessStatus current) {
         String reason = current.findUnreadyReason();
-        String slownessReason = current.findSlownessReason();
         return reason == null
-                ? Response.createText(200, TEXT, slownessReason == null ? "ready\n" : "ready; " + slownessReason + "\n")
+                ? Response.createText(200, TEXT, "ready\n")
                 : Response.createText(503, TEXT, reason + "\n");
     }
 

@@ -204,10 +204,6 @@ public final class Metrics {
 
     private void addStorageMetrics(ProcessStatus snapshot) {
         StorageStatistics storage = snapshot.status().storage();
-        addGauge(
-                "slow_disk",
-                "1 if log syncs take over 50 ms, or a disk operation is blocked",
-                snapshot.status().hasSlowDisk() ? 1 : 0);
         addCounter("wal_syncs", "Syncs of the write-ahead log", storage.syncCount());
         addCounter("wal_sync_seconds", "Time spent in those syncs", (double) storage.syncNanos() / NANOS_PER_SECOND);
         addCounter("wal_written_bytes", "Bytes written to the write-ahead log", storage.logBytesWritten());
@@ -239,10 +235,6 @@ public final class Metrics {
                 "loop_lag_seconds",
                 "Recent mean lateness of the busiest loop",
                 (double) snapshot.loopLagNanos() / NANOS_PER_SECOND);
-        addGauge(
-                "starved",
-                "1 if an event loop gets too little CPU time to lead",
-                snapshot.status().isStarved() ? 1 : 0);
         addCounter("loop_iterations", "Iterations of all loops", snapshot.loopIterationCount());
         addGauge(
                 "peer_retransmission_ratio",

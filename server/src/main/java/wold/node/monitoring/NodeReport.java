@@ -23,7 +23,6 @@ import wold.transaction.support.TransactionStatistics;
  *
  * @param clusterId null before release 0.4.0
  * @param unreadyReason null if the node is ready
- * @param slownessReason null unless the node has a slow disk or is starved
  * @param ledShards the shards that this node serves as leader
  * @param latencyMicros a compressed HdrHistogram of all requests
  * @param retransmissionRateByPeer by node name, for the links to other sites that lose packets; null before release 0.4.0
@@ -34,7 +33,6 @@ public record NodeReport(
         @Nullable String clusterId,
         long startMillis,
         @Nullable String unreadyReason,
-        @Nullable String slownessReason,
         boolean warmingUp,
         long mapVersion,
         int replicaCount,
@@ -75,7 +73,6 @@ public record NodeReport(
                 snapshot.clusterId(),
                 ManagementFactory.getRuntimeMXBean().getStartTime(),
                 snapshot.findUnhealthyReason(),
-                snapshot.findSlownessReason(),
                 snapshot.warmingUp(),
                 status.map().version(),
                 status.replicas().size(),

@@ -82,14 +82,6 @@ public record ProcessStatus(
         return starting ? "catching up after its start" : null;
     }
 
-    /** Returns what slows this node, or null. That does not make it unready, because all nodes can be slow at once. */
-    public @Nullable String findSlownessReason() {
-        if (status.isStarved()) {
-            return "starved of CPU";
-        }
-        return status.hasSlowDisk() ? "slow disk" : null;
-    }
-
     /** Like {@link #findUnreadyReason}, but an operator also sees a leader change. */
     @Nullable
     String findUnhealthyReason() {

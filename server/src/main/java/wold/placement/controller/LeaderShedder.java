@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 import wold.metadata.Health;
 import wold.metadata.PlacementSettings;
 import wold.routing.LeaderPlacement;
+import wold.routing.NodeEntry;
 import wold.routing.Topology;
 
 /**
  * Moves leaders from a saturated node to their replicas in the alternate site, and back as far as the node has headroom
- * (journal/leader-shedding.md). The leaders of a starved node leave by themselves, and this class only records that and
- * paces their return. Every replica of the metadata group derives the timers from the maps that it sees, so
+ * (journal/leader-shedding.md). Every replica of the metadata group derives the timers from the maps that it sees, so
  * they survive an election.
  */
 public final class LeaderShedder {
@@ -33,7 +33,10 @@ public final class LeaderShedder {
     /** While the other leaders have no headroom either, leaders return up to this limit. */
     private static final int PEAK_BUSY_PERCENT = 95;
 
-    /** A saturated node sheds only if it lags this many times more than the others. */
+    /** A loop is starved if it runs for less than this fraction of its busy time, relative to a peer. */
+    private static final double STARVED_CPU_FRACTION = 0.65;
+
+    /** A node that is not starved sheds only if it lags this many times more than the others. */
     private static final int MIN_LAG_FACTOR = 4;
 
     private static final int NEGLIGIBLE_LAG_MILLIS = 4;
@@ -60,9 +63,6 @@ public final class LeaderShedder {
         final List<Integer> shards = new ArrayList<>();
 
         long shedCount;
-        /** Whether starvation has shed the leaders. The node carried all of them before, so they return in one step. */
-        boolean wasStarved;
-
         long nextStepNanos = Long.MIN_VALUE;
         long earliestShedNanos = Long.MIN_VALUE;
         long earliestReturnNanos = Long.MIN_VALUE;
@@ -132,6 +132,9 @@ public final class LeaderShedder {
 
         long headroomCount =
                 leaderHealths.stream().filter(LeaderShedder::hasHeadroom).count();
+
+        long responsiveCount =
+                leaderHealths.stream().filter(Health::isResponsive).count();
         homeByNodeId.forEach((nodeId, home) -> {
             Health health = getHealth.apply(nodeId);
             if (health == null || nowNanos < home.nextStepNanos) {
@@ -150,6 +153,7 @@ public final class LeaderShedder {
                                 * settings.getHeartbeatIntervalNanos(
                                         topology.getNodes().size());
             }
+            boolean isStarved = isStarved(health, getAlternateHealth(topology, home.shards.getFirst()));
             boolean isOutlier = isSupermajority(
                     homeByNodeId.keySet().stream()
                             .filter(otherId -> !otherId.equals(nodeId))
@@ -157,27 +161,33 @@ public final class LeaderShedder {
                             .filter(other -> other != null && other.leaderCount() > 0 && hasLowerLag(other, health))
                             .count(),
                     otherCount);
-            if (health.isStarved() && !isLeading) {
-                home.wasStarved = true;
-                home.shards.forEach(planned::set);
-            } else if (health.isSaturated() && isLeading && nowNanos >= home.earliestShedNanos && isOutlier) {
-                home.wasStarved = false;
+            if (health.isSaturated(isStarved)
+                    && isLeading
+                    && ((nowNanos >= home.earliestShedNanos && isOutlier)
+                            || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
                 home.shards.stream()
-                        .filter(shard ->
-                                !current.get(shard) && canAcceptLeader(getAlternateHealth(topology, shard), health))
-                        .limit(Math.ceilDiv(home.shards.size(), health.isCpuBound() ? SHED_STEP_COUNT : 1))
+                        .filter(shard -> !current.get(shard)
+                                && canAcceptLeader(getAlternateHealth(topology, shard), health, isStarved))
+                        .limit(Math.ceilDiv(
+                                home.shards.size(), isStarved || !health.isCpuBound() ? 1 : SHED_STEP_COUNT))
                         .forEach(planned::set);
-            } else if (health.isResponsive() && !health.isStarved() && nowNanos >= home.earliestReturnNanos) {
+            } else if (health.isResponsive()
+                    && (!isStarved || hasLoweredWeight(topology, nodeId))
+                    && nowNanos >= home.earliestReturnNanos) {
                 home.shards.reversed().stream()
                         .filter(current::get)
-                        .limit(
-                                home.wasStarved
-                                        ? home.shedCount
-                                        : computeReturnCount(home, health.busyPercent(), othersHaveHeadroom))
+                        .limit(computeReturnCount(
+                                home,
+                                isStarved ? health.getUtilizationPercent() : health.busyPercent(),
+                                othersHaveHeadroom))
                         .forEach(planned::clear);
             }
         });
         return planned;
+    }
+
+    private static boolean hasLoweredWeight(Topology topology, int nodeId) {
+        return Objects.requireNonNull(topology.getNode(nodeId)).weight() < NodeEntry.DEFAULT_WEIGHT;
     }
 
     /** Returns the health of the node that would lead {@code shard} if it were shed. */
@@ -185,13 +195,21 @@ public final class LeaderShedder {
         return getHealth.apply(topology.getSubstituteId(shard, nodeId -> getHealth.apply(nodeId) != null));
     }
 
-    private static boolean canAcceptLeader(@Nullable Health target, Health source) {
-        return target != null && target.isResponsive() && hasLowerLag(target, source);
+    private static boolean canAcceptLeader(@Nullable Health target, Health source, boolean isSourceStarved) {
+        return target != null && target.isResponsive() && (isSourceStarved || hasLowerLag(target, source));
     }
 
     /** While all nodes lag, one can be just above the threshold of saturation, and the others just below it. */
     private static boolean hasLowerLag(Health health, Health saturatedHealth) {
         return health.lagMillis() <= Math.max(NEGLIGIBLE_LAG_MILLIS, saturatedHealth.lagMillis() / MIN_LAG_FACTOR);
+    }
+
+    /** Compares with {@code peer}, because nodes that share cores all lose time, and gain nothing from shedding. */
+    private static boolean isStarved(Health health, @Nullable Health peer) {
+        return peer != null
+                && health.busyPercent() - health.cpuPercent() > 100 * (1 - STARVED_CPU_FRACTION)
+                && health.cpuPercent() * peer.busyPercent()
+                        < STARVED_CPU_FRACTION * health.busyPercent() * peer.cpuPercent();
     }
 
     private static boolean isSupermajority(long count, int totalCount) {

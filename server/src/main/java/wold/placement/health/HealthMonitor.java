@@ -46,7 +46,6 @@ public final class HealthMonitor {
     private long tickNanos;
     private long saturatedNanos;
     private long lagNanos;
-    private boolean isStarved;
     private int admittedPercent = Health.IDLE.admittedPercent();
 
     public HealthMonitor(ControlContext context, IntFunction<@Nullable ReplicaStatus> getLeaderStatus) {
@@ -66,9 +65,7 @@ public final class HealthMonitor {
     }
 
     /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(
-            boolean isQueueing, boolean isRefusing, long newLagNanos, int newAdmittedPercent, boolean newIsStarved) {
-        isStarved = newIsStarved;
+    public void tick(boolean isQueueing, boolean isRefusing, long newLagNanos, int newAdmittedPercent) {
         lagNanos = newLagNanos;
         admittedPercent = newAdmittedPercent;
         long nowNanos = context.getNanos();
@@ -132,8 +129,7 @@ public final class HealthMonitor {
                 smoothPercent(sentHealth.cpuPercent(), cpuNanos, elapsedNanos),
                 smoothPercent(sentHealth.busyPercent(), busyNanos, elapsedNanos),
                 (sentHealth.lagMillis() + (int) NANOSECONDS.toMillis(lagNanos)) / 2,
-                admittedPercent,
-                isStarved);
+                admittedPercent);
     }
 
     private static int smoothPercent(int previousPercent, long usedNanos, long elapsedNanos) {

@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
-import wold.raft.LeaderEligibility;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
@@ -93,7 +92,7 @@ public final class Election {
         }
         campaignNanos = loop.nowNanos + precedingCount * getStaggerNanos();
         // Every loop is slow while it starts, so its lag does not cancel a first election.
-        boolean isStarved = lostLeaderId != NO_NODE && isStarved();
+        boolean isStarved = lostLeaderId != NO_NODE && loop.isStarved();
         lowPriorityUntilNanos = isStarved ? campaignNanos + LOW_PRIORITY_STAGGER_COUNT * getStaggerNanos() : 0;
         group.requestTicks();
     }
@@ -145,7 +144,7 @@ public final class Election {
             group.sendMessage(candidateId, new RaftMessage.TermNotice(group.getTerm()));
             return;
         }
-        if (request.isPreVote() && (isVoteInProgress() || (request.isLowPriority() && !isStarved()))) {
+        if (request.isPreVote() && (isVoteInProgress() || (request.isLowPriority() && !loop.isStarved()))) {
             return;
         }
         int order = group.log.compareEnd(request.lastTerm(), request.lastIndex());
@@ -365,10 +364,6 @@ public final class Election {
                 group.log.getLastIndex(),
                 group.diskFence.getOwnEpoch(),
                 group.getRecovery() == null ? List.of() : group.getRecovery().getVouchingIds());
-    }
-
-    private boolean isStarved() {
-        return loop.getEligibility() == LeaderEligibility.STARVED;
     }
 
     private boolean isLowPriority() {

@@ -24,11 +24,6 @@ public final class SyncQueue {
         return batch <= syncedBatch;
     }
 
-    /** Returns the time for which a written record had waited at the last measurement, or 0 after a later sync. */
-    public long getStallNanos() {
-        return stallNanos;
-    }
-
     /** Adds {@code elapsedNanos}, and returns for how long a written record has waited without any sync completing. */
     public long measureStallNanos(long elapsedNanos) {
         stallNanos = isSynced(writtenBatch) ? 0 : stallNanos + elapsedNanos;

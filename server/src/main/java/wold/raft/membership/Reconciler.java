@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import wold.raft.LeaderEligibility;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.ShardPlacement;
@@ -14,15 +13,6 @@ import wold.raft.replication.Progress;
 /** Takes one step toward the desired voters and the preferred leader. The configuration must be committed. */
 public final class Reconciler {
     private static final int MIN_VOTERS = 3;
-
-    private enum TransferReason {
-        /** This machine delays its clients. */
-        ELIGIBILITY,
-        /** This node shuts down, or leaves the group. */
-        DEPARTURE,
-        /** The placement prefers another voter. */
-        PLACEMENT
-    }
 
     private final RaftLoop loop;
     private final RaftGroup group;
@@ -60,7 +50,7 @@ public final class Reconciler {
     private boolean isSettled() {
         long ownRank = getRank(loop.nodeId);
         return !loop.isShuttingDown
-                && !loop.eligibilityMeter.requiresHandover()
+                && !loop.isDiskDegraded()
                 && learners.isEmpty()
                 && group.getConfiguration().exchangedVoters().isEmpty()
                 && voters.equals(desiredVoters)
@@ -69,13 +59,13 @@ public final class Reconciler {
     }
 
     private void takeStep() {
-        if (hasFasterVoter() && transferLeadership(TransferReason.ELIGIBILITY)) {
+        if (loop.isDiskDegraded() && transferLeadership(true)) {
             return;
         }
         if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
-            transferLeadership(TransferReason.DEPARTURE);
+            transferLeadership(true);
         } else if (!isPlacementStale && !changeMembers() && desiredVoters.contains(loop.nodeId)) {
-            transferLeadership(TransferReason.PLACEMENT);
+            transferLeadership(false);
         }
     }
 
@@ -128,7 +118,7 @@ public final class Reconciler {
             }
         }
         // The next leader demotes this one, so that the group is never without a leader.
-        return !candidates.isEmpty() && transferLeadership(TransferReason.DEPARTURE);
+        return !candidates.isEmpty() && transferLeadership(true);
     }
 
     private boolean promoteLearner() {
@@ -174,44 +164,23 @@ public final class Reconciler {
                 .toList();
     }
 
-    /** Nodes that share their cores are all contended, and each would starve as the leader. */
-    private boolean hasFasterVoter() {
-        return loop.eligibilityMeter.requiresHandover()
-                && (loop.getEligibility() != LeaderEligibility.STARVED
-                        || Arrays.stream(leader.members)
-                                .anyMatch(member ->
-                                        member.canLead() && member.getEligibility() == LeaderEligibility.ELIGIBLE));
-    }
-
-    /** Returns whether a voter qualifies, although the pacer may delay the transfer to it. */
-    private boolean transferLeadership(TransferReason reason) {
-        Progress target = Arrays.stream(leader.members)
-                .filter(member -> member.canLead() && isTransferTarget(member, reason))
-                .min(Comparator.comparing((Progress member) ->
-                                LeaderEligibility.selectWorse(member.getEligibility(), LeaderEligibility.CONTENDED))
-                        .thenComparingLong(member -> getRank(member.nodeId)))
-                .orElse(null);
-        boolean isPaced = switch (reason) {
-            case ELIGIBILITY -> loop.getEligibility() == LeaderEligibility.FULL_DISK;
-            case DEPARTURE -> loop.isShuttingDown;
-            case PLACEMENT -> true;
-        };
-        if (target != null
-                && (!isPaced
-                        || leader.isIdle()
-                        || target.peer.transferPacer.tryAcquireTransfer(loop.placement.isShed(group.shard), target))) {
-            leader.transfer.start(target);
+    /** Unless {@code isRequired}, transfers only to a desired voter of a better rank that is ready for it. */
+    private boolean transferLeadership(boolean isRequired) {
+        Progress best = null;
+        long bestRank = isRequired ? Long.MAX_VALUE : getRank(loop.nodeId);
+        for (Progress member : leader.members) {
+            long rank = getRank(member.nodeId) + (member.isDiskFull() ? 2L << Integer.SIZE : 0);
+            if (member.canLead() && (isRequired || isReady(member)) && rank < bestRank) {
+                best = member;
+                bestRank = rank;
+            }
         }
-        return target != null;
-    }
-
-    private boolean isTransferTarget(Progress member, TransferReason reason) {
-        return switch (reason) {
-            case ELIGIBILITY -> loop.getEligibility().isWorseThan(member.getEligibility());
-            case DEPARTURE -> true;
-            case PLACEMENT ->
-                getRank(member.nodeId) < getRank(loop.nodeId) && isReady(member) && !member.isSlowerThanLeader();
-        };
+        boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || loop.isDiskFull || !isRequired);
+        if (best != null
+                && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(loop.placement.isShed(group.shard), best))) {
+            leader.transfer.start(best);
+        }
+        return best != null;
     }
 
     /** A busy shard first finishes the transactions that its failover has delayed. */

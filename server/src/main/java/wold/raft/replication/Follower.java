@@ -213,7 +213,11 @@ public final class Follower {
         if (sourceId == NO_NODE) {
             return;
         }
-        boolean isBusy = loop.isShuttingDown || group.applier.hasBacklog();
+        boolean isBusy = loop.isShuttingDown
+                || loop.isDiskStalled
+                || loop.hasBlockedDiskOperation
+                || loop.isStarved()
+                || group.applier.hasBacklog();
         loop.outbox
                 .beginMessage(sourceId, group.shard, RaftMessage.ACKNOWLEDGEMENT)
                 .writeVarint(group.getTerm())
@@ -227,7 +231,6 @@ public final class Follower {
                         | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
                         | (loop.isUncompiled() ? RaftMessage.UNCOMPILED_FLAG : 0)
                         | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0))
-                .writeByte(loop.getEligibility().ordinal())
                 .writeVarint(group.diskFence.getOwnEpoch());
         loop.outbox.endMessage();
         if (leaderBatch == 0) {

@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
-import wold.raft.LeaderEligibility;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
@@ -154,9 +153,7 @@ public final class Leader {
         boolean needsFullVoters = weightWithSpace < requiredWeight;
         isQuorumReserveLow = needsFullVoters && hasLowReserve;
         for (Progress member : members) {
-            member.limitDiskUse(
-                    member.isVoter() && (needsFullVoters || loop.getEligibility() == LeaderEligibility.BLOCKED_DISK),
-                    deletionIndex);
+            member.limitDiskUse(member.isVoter() && (needsFullVoters || loop.hasBlockedDiskOperation), deletionIndex);
         }
     }
 
@@ -373,12 +370,11 @@ public final class Leader {
         int loopCount = body.readVarint();
         long round = body.readVarlong();
         int flags = body.readByte();
-        LeaderEligibility eligibility = LeaderEligibility.readFrom(body);
         if (!group.diskFence.acceptSender(senderId, body.readVarlong())) {
             return;
         }
         member.peer.setLoopCount(loopCount);
-        member.recordAcknowledgement(index, round, flags, eligibility);
+        member.recordAcknowledgement(index, round, flags);
         if (loop.syncQueue.isSynced(batch)) {
             syncedIndex = Math.max(syncedIndex, index);
         } else {
@@ -455,7 +451,7 @@ public final class Leader {
         return isServing
                 && (loop.placement.getVersion() != settledPlacementVersion
                         || loop.isShuttingDown
-                        || loop.eligibilityMeter.requiresHandover())
+                        || loop.isDiskDegraded())
                 && !isTransferring
                 && group.isConfigurationCommitted();
     }

@@ -2,7 +2,6 @@ package wold.raft.replication;
 
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
-import wold.raft.LeaderEligibility;
 import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
@@ -49,7 +48,6 @@ public final class Progress {
     private final Leader leader;
     private Mode mode = Mode.STREAMING;
     private int flags;
-    private LeaderEligibility eligibility = LeaderEligibility.ELIGIBLE;
     /** Incremented whenever {@code sentIndex} is rewound, to ignore rejections of appends that were already sent. */
     private int epoch;
 
@@ -145,23 +143,12 @@ public final class Progress {
         return isVoter() && leader.lacksCaughtUpQuorum();
     }
 
-    /** A rejection reports a full disk too, and a paused member may send nothing else. */
-    public LeaderEligibility getEligibility() {
-        return isDiskFull() ? LeaderEligibility.selectWorse(eligibility, LeaderEligibility.FULL_DISK) : eligibility;
-    }
-
-    /** A member whose disk prevents writes can only replace a leader that is worse. */
     public boolean canLead() {
-        return isVoter()
-                && (flags & (RaftMessage.RECOVERING_FLAG | RaftMessage.BUSY_FLAG)) == 0
-                && isCaughtUp()
-                && (!getEligibility().isWorseThan(LeaderEligibility.STARVED)
-                        || loop.getEligibility().isWorseThan(getEligibility()));
-    }
-
-    /** Returns whether clients would notice that this member is a slower leader than the present one. */
-    public boolean isSlowerThanLeader() {
-        return getEligibility().isSlow() && getEligibility().isWorseThan(loop.getEligibility());
+        int ignoredFlags = RaftMessage.LAGGING_FLAG
+                | RaftMessage.WARMING_UP_FLAG
+                | RaftMessage.UNCOMPILED_FLAG
+                | (loop.hasBlockedDiskOperation ? RaftMessage.DISK_FLAGS : 0);
+        return isVoter() && (flags & ~ignoredFlags) == 0 && isCaughtUp();
     }
 
     /** Returns whether the member lags because its node has just started, in which case the lag is temporary. */
@@ -215,13 +202,9 @@ public final class Progress {
         }
     }
 
-    void recordAcknowledgement(long index, long round, int newFlags, LeaderEligibility newEligibility) {
+    void recordAcknowledgement(long index, long round, int newFlags) {
         replyNanos = loop.nowNanos;
         flags = newFlags;
-        if (eligibility != newEligibility) {
-            // Storing a reference costs a write barrier.
-            eligibility = newEligibility;
-        }
         if (isRecovering()) {
             quorumIndex = 0;
         } else {

@@ -326,11 +326,7 @@ public final class FaultDriver {
 
     private void starveProcessor(SimulatedMachine machine, long durationNanos) {
         machine.maxIterationNanos = scheduler.drawLogUniform(20 * MILLISECOND, 800 * MILLISECOND);
-        machine.stolenTimeShare = scheduler.random.nextBoolean() ? 0.5 : 0;
-        scheduleRepair(2 * durationNanos, () -> {
-            machine.maxIterationNanos = 0;
-            machine.stolenTimeShare = 0;
-        });
+        scheduleRepair(2 * durationNanos, () -> machine.maxIterationNanos = 0);
     }
 
     private void slowDownDisk(SimulatedMachine machine, long durationNanos) {

@@ -195,9 +195,6 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             parts.add("unreachable: " + view.failure());
         } else {
             parts.add(Objects.requireNonNullElse(report.unreadyReason(), "ready"));
-            if (report.slownessReason() != null) {
-                parts.add(report.slownessReason());
-            }
             if (report.warmingUp()) {
                 parts.add("warming up");
             }
