@@ -41,7 +41,8 @@ below the ranks of retries, so a request that was refused once could be refused 
 | The pace counts log bytes that are not yet written | 4 of 16 | 16 | 639 to 761 |
 | A step continues across shards until it has 256 KiB | 16 of 16 | 16 | 1,490 to 1,740 |
 | The first 50 ms of a pause are no queueing delay | 5 of 24 | 19 | 642 to 845 |
-| **The first 100 ms are none** | 1 of 24 | 4 | 646 to 885 |
+| The first 100 ms are none. A lasting backlog then lowers the level too late for `LoadControlTest` | 1 of 24 | 4 | 646 to 885 |
+| **A pause counts, in full, only from 160 ms on** | 1 of 24 | 4 | 660 to 851 |
 
 The larger steps ended in a stall of all writes for over a second, in 10 of the 16 seeds. The likely cause is that checkpoints stop altogether at a compaction backlog, which nothing paces. That was not traced.
 

@@ -97,3 +97,5 @@ A model that had made none of these changes read each one.
 | `SeedRunner` advances the wall clocks by a day before it requires an empty ledger | Weaker: a record now stays until the wall clocks have passed its date |
 | `TokenLedgerTest` allows 72 bytes for an unsigned token, a removal 10 s later and 20 steps for a resize | Weaker limits on cost, which now include the index. The retention checks are unchanged |
 | `DelayedResendTest` loses three tests of clock readings | Their mechanism is gone. Resend tests replace two; the one with a suspension has no replacement |
+| T4's expected failure runs five times as many rounds | Stricter |
+| The simulator's operator starts a destroyed partner of a [pinned quorum](../pinned-quorums.md) on an empty disk | Weaker, as the product now is: those shards serve again only then |

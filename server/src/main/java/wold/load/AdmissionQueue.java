@@ -35,7 +35,7 @@ public final class AdmissionQueue {
      * A checkpoint releases space in steps, so writes pause for this long even below the disk's capacity. Only a longer
      * pause counts as queueing delay (journal/checkpoint-pacing.md).
      */
-    private static final long CHECKPOINT_PAUSE_NANOS = 100_000_000;
+    private static final long CHECKPOINT_PAUSE_NANOS = 160_000_000;
 
     /** The leader site's CPU time for a write. */
     private static final long WRITE_COST_NANOS = 4_000;
@@ -189,7 +189,9 @@ public final class AdmissionQueue {
             return 0;
         }
         long waitNanos = clock.getNanos() - writes.getFirst().arrivalNanos;
-        return Math.min(estimateDrainNanos(), Math.max(0, waitNanos - (hasCheckpointBacklog ? CHECKPOINT_PAUSE_NANOS : 0)));
+        return hasCheckpointBacklog && waitNanos < CHECKPOINT_PAUSE_NANOS
+                ? 0
+                : Math.min(estimateDrainNanos(), waitNanos);
     }
 
     private long estimateDrainNanos() {

@@ -96,7 +96,8 @@ final class Compactor {
     }
 
     private long runStep() {
-        // A merge takes four syncs on the checkpoint's executor, and writes wait for the checkpoint but not for the merge.
+        // A merge takes four syncs on the checkpoint's executor, and writes wait for the checkpoint but not for the
+        // merge.
         if (isCheckpointUrgent && countExcessFiles() == 0) {
             return YIELD_POLL_NANOS;
         }

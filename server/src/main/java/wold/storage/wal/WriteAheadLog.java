@@ -145,7 +145,8 @@ public final class WriteAheadLog {
     }
 
     private synchronized boolean collectGroup() {
-        for (int bytes = 0; !isPaused && !queue.isEmpty() && bytes < context.settings().getLogGroupBytes(); ) {
+        for (int bytes = 0;
+                !isPaused && !queue.isEmpty() && bytes < context.settings().getLogGroupBytes(); ) {
             Batch batch = queue.remove();
             group.add(batch);
             bytes += batch.byteCount();
