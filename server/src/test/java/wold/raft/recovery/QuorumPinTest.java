@@ -3,6 +3,7 @@ package wold.raft.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +14,7 @@ import wold.raft.RaftSettings;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.TestCluster;
 import wold.raft.TestNode;
+import wold.raft.log.CommitWitness;
 import wold.runtime.DiskTrust;
 
 /** Node 1 is absent, so node 2 leads. The state machines check that no commit is lost. */
@@ -169,10 +171,38 @@ class QuorumPinTest {
     void sendsNoEntryToTheReturningVoterBeforeThePartnerHasConfirmedTheRelease() {
         startOutage();
         long lastIndex = cluster.getNode(2).getStatus(0).lastIndex();
-        cluster.isLost = envelope -> envelope.type() == RaftMessage.PIN_QUERY;
+        var appendCount = new AtomicInteger();
+        cluster.isLost = envelope -> {
+            if (envelope.targetId() == 1 && envelope.type() == RaftMessage.APPEND) {
+                appendCount.incrementAndGet();
+            }
+            return envelope.type() == RaftMessage.PIN_QUERY;
+        };
         cluster.getNode(1).start();
         assertCommit();
         assertThat(cluster.getNode(1).getStatus(0).lastIndex()).isLessThan(lastIndex);
+        assertThat(appendCount).hasValue(0);
+    }
+
+    @Test
+    void restoresThePinOnACopyFromBeforeIt() {
+        cluster.getNode(1).crash();
+        cluster.runFor(29_500);
+        TestNode node = cluster.getNode(2);
+        FakeStorage.Disk copiedDisk = node.disk.copy();
+        byte[] copiedWitness = node.witness.encodeRecords();
+        cluster.runFor(2_500);
+
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.PIN_QUERY;
+        node.replaceDisk(copiedDisk);
+        node.witness = CommitWitness.decodeRecords(1, copiedWitness);
+        rebootNode(2);
+        assertCommit();
+        cluster.getNode(3).crash();
+        cluster.runFor(2_000);
+        cluster.getNode(1).start();
+
+        assertWaits(2, WaitReason.PINNED_PARTNER, 3);
     }
 
     @Test
