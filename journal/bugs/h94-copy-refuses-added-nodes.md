@@ -2,6 +2,8 @@
 
 **Fixed in 0.4.0** by [a new cluster id for each rollback](../upgrade-rollback.md). The mechanisms, tests and open cases below are those of 0.3.0.
 
+`UpgradeTest.acceptsAnAddedNodeAfterARestoreFromACopyWithoutARollback` is the test of that fix. It fails on f33c1e6, where the restored node keeps the map of its copy.
+
 **Found by** the model tester of the fix for L70 (`recover_refuses_replacement_node`, `old_copy_never_rejoins`).
 
 **Symptom.** A restored node stays cut off if every node that its copy lists was replaced or restored too. `cluster recover` then does not finish. Emptying the restored nodes lost nothing.

@@ -134,6 +134,29 @@ class UpgradeTest {
     }
 
     @Test
+    void acceptsAnAddedNodeAfterARestoreFromACopyWithoutARollback() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive(2);
+            runShell("cp -r a0/data copy");
+            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT)) {
+                cluster.addNode("b");
+                cluster.stop();
+                runShell("rm -r a0/data && mv copy a0/data");
+                // The copy's map lacks b1, which is the only running node with a later map.
+                List.of("b1", "a0").forEach(cluster::startNode);
+                try (AdminClient admin = new AdminClient(cluster.getClusterFile())) {
+                    Predicate<ClusterStatus> hasEqualMapVersions =
+                            status -> status.listReports().size() == 2
+                                    && status.listReports().getFirst().mapVersion()
+                                            == status.listReports().getLast().mapVersion();
+                    waitForStatus(admin, hasEqualMapVersions);
+                }
+            }
+        }
+    }
+
+    @Test
     void keepsThePlainWriteRecordsRevocationsAndMapOfFormat3() throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
@@ -218,11 +241,16 @@ class UpgradeTest {
         try (LocalCluster cluster = LocalCluster.open(directory);
                 AdminClient client = new AdminClient(cluster.getClusterFile())) {
             cluster.getClusterFile().nodes().forEach(node -> cluster.launchNode(node.name(), false));
-            for (int count = 0; count < 80 && !isExpected.test(ClusterStatus.fetchStatus(client)); count++) {
-                Thread.sleep(200);
-            }
-            assertThat(ClusterStatus.fetchStatus(client)).matches(isExpected);
+            waitForStatus(client, isExpected);
         }
+    }
+
+    private static void waitForStatus(AdminClient client, Predicate<ClusterStatus> isExpected)
+            throws InterruptedException {
+        for (int count = 0; count < 80 && !isExpected.test(ClusterStatus.fetchStatus(client)); count++) {
+            Thread.sleep(200);
+        }
+        assertThat(ClusterStatus.fetchStatus(client)).matches(isExpected);
     }
 
     private void runShell(String command) throws IOException, InterruptedException {
