@@ -42,8 +42,8 @@ The simulator's fault `CRASH_WITH_UNSYNCED_LOG` slows a disk, kills the process 
 
 Commits 7ce6a4d1 to 27a9662f hold this design. They were reverted, because the [alternating runs](#results) showed no gain for a starved node, and leaders left slow disks at a loss.
 
-Raft had a lag rule and three disk flags, and the controller had its own test for starvation. `EligibilityMeter` now yields one ordered value, which followers state in acknowledgements
-([rules](../docs/replication.md#slow-leaders)). The controller only records that a starved node's leaders have left, for weights and for the backoff of their return. It still sheds a node
+Raft had a lag rule and three disk flags, and the controller had its own test for starvation. `EligibilityMeter` now yields one ordered value, which followers state in acknowledgements.
+The controller only records that a starved node's leaders have left, for weights and for the backoff of their return. It still sheds a node
 that its own load saturates, since that needs the other leaders' headroom. T4 belongs to that rule, and remains.
 
 A [first local rule](stable-leadership.md#leaving-a-slow-node) failed because a loop could not tell a slow machine from its own overload. Lag cannot: a starved leader lagged by 6 ms, like an overloaded one.
