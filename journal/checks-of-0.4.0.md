@@ -15,6 +15,15 @@ Three alternating runs of f33c1e6 and of a build that still had the [reverted le
 
 The cause of the miss is unknown. One run with [commit timestamps](commit-timestamps.md) and three with [slow leaders](slow-leaders.md) also had late purchases without a fault, so a regression is likely.
 
+    CLUSTER_OPTIONS='--nodes-per-site 4 --loops 2 --memory 6144 --tls' SERVER_CORES=0-23 CLIENT_CORES=24-31 \
+      scripts/benchmark-one-machine.sh data --members 2000000 --rate 100000 --warmup-seconds 40 --seconds 30 --threads 6
+
+| four nodes per site with TLS, 100,000/s | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| CPU µs per transaction | 123.8, 121.5, 118.0 | 128.7, 116.0, 115.2 |
+| % within 1 s | 99.999, 99.998, 99.999 | 99.999 each |
+| p50 ms | 81, 84, 83 | 83, 81, 81 |
+
 ## Reproduction scripts
 
 Of the 126 scripts that reproduce bugs of 0.2.0 on real processes, 121 passed on 467d5c4. The Java driver of twelve ran as a copy that derives the old tokens itself, since `deriveToken` is gone.
