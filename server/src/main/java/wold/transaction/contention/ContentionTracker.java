@@ -34,16 +34,17 @@ public final class ContentionTracker {
     /** Fewer conflicts happen by chance, and a deferral would only delay the item's next writers. */
     private static final int MIN_HOT_CONFLICT_COUNT = 3;
 
-    private static final double DEFERRAL_SAMPLE_WEIGHT = 0.125;
-    /** A shorter deferral gains nothing (journal/retry-slots.md), so one is then made only to measure it. */
+    private static final double DEFERRAL_GAIN = 0.125;
+    /** A shorter deferral gains nothing (journal/retry-slots.md). */
     private static final double MIN_DEFERRAL_MILLIS = 2;
 
+    private static final double MAX_DEFERRAL_MILLIS = 40;
+    /** The deferral is adjusted until a durable vote waits this long for its coordinator on average. */
+    private static final double TARGET_WAIT_MILLIS = 1;
+    /** One pause must not move the deferral by much. */
+    private static final double MAX_WAIT_SAMPLE_MILLIS = 10;
     /** A writer is late only behind a longer backlog, and priority costs CPU (journal/priority-path.md). */
     private static final int MIN_BACKLOG_SLOT_COUNT = 3;
-
-    private static final double URGENT_TIMEOUT_SHARE = 0.6;
-
-    private static final int PROBE_INTERVAL_MILLIS = 250;
 
     /** An item that had a conflict at a participant of this loop. */
     public static final class Contention {
@@ -52,6 +53,11 @@ public final class ContentionTracker {
         private final RetrySchedule schedule = new RetrySchedule();
         /** The hold time is per item, because deferrals shorten it and the distance to a quorum differs by shard. */
         private final HoldEstimate hold = new HoldEstimate();
+
+        /** The time of the latest mark that a deferral could shorten. */
+        private long trackedMarkNanos = Long.MIN_VALUE;
+        /** When the vote of that mark became durable. */
+        private long durableNanos;
 
         private long conflictCount;
         private long lastConflictMillis;
@@ -69,8 +75,7 @@ public final class ContentionTracker {
 
     private final Clock clock;
     private final HoldEstimate ordinaryHold = new HoldEstimate();
-    private double meanDeferralMillis;
-    private long nextProbeMillis = Long.MIN_VALUE;
+    private double targetDeferralMillis;
 
     public ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random, int clientTimeoutMillis) {
         this.clientTimeoutMillis = clientTimeoutMillis;
@@ -90,27 +95,45 @@ public final class ContentionTracker {
 
     /** A committing attempt has held its marks, {@code hotItem} among them, from {@code markNanos} until now. */
     public void recordHold(@Nullable Contention hotItem, long markNanos) {
-        (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(markNanos, clock.getNanos());
+        long nowNanos = clock.getNanos();
+        (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(markNanos, nowNanos);
+        if (hotItem != null && hotItem.trackedMarkNanos == markNanos) {
+            double waitMillis = (nowNanos - Math.min(hotItem.durableNanos, nowNanos)) / 1e6;
+            double errorMillis = Math.min(waitMillis, MAX_WAIT_SAMPLE_MILLIS) - TARGET_WAIT_MILLIS;
+            targetDeferralMillis =
+                    Math.clamp(targetDeferralMillis + DEFERRAL_GAIN * errorMillis, 0, MAX_DEFERRAL_MILLIS);
+        }
+    }
+
+    /** Lets the mark of {@code markNanos} adjust the deferral, and returns the action to run when its vote is durable. */
+    public Runnable trackMark(Contention hotItem, long markNanos) {
+        hotItem.trackedMarkNanos = markNanos;
+        hotItem.durableNanos = Long.MAX_VALUE;
+        return () -> {
+            if (hotItem.trackedMarkNanos == markNanos) {
+                hotItem.durableNanos = clock.getNanos();
+            }
+        };
     }
 
     /**
-     * Returns whether to evaluate a first Prepare of {@code hotItem} one in-site round trip later, so that the attempt's
-     * other votes are known to be durable by the time that this one is. A writer that would then still meet the mark of
-     * {@code markNanos} is rejected now.
+     * Returns by how much to delay a first Prepare of {@code hotItem}, so that the attempt's other votes are known to be
+     * durable by the time that this one is. A retry's delay ends at its slot, which removes the jitter of its path. The
+     * result is 0 for a writer that would then still meet the mark of {@code markNanos}, so that it is rejected now.
      */
-    public boolean shouldDefer(Contention hotItem, OptionalLong markNanos) {
+    public long computeDeferralNanos(Contention hotItem, int writerId, OptionalLong markNanos) {
+        double nowMillis = clock.getNanos() / 1e6;
+        double plannedMillis = getPlannedDeferralMillis();
+        double dueMillis = hotItem.schedule
+                .findSlot(writerId, nowMillis, 2 * plannedMillis)
+                .orElse(nowMillis + plannedMillis);
         if (markNanos.isPresent()) {
             Hold hold = computeHold(hotItem);
-            if ((clock.getNanos() - markNanos.getAsLong()) / 1e6 + meanDeferralMillis
-                    < hold.meanMillis() - 2 * hold.jitterMillis()) {
-                return false;
+            if (dueMillis < markNanos.getAsLong() / 1e6 + hold.meanMillis() - 2 * hold.jitterMillis()) {
+                return 0;
             }
         }
-        if (getPlannedDeferralMillis() == 0 && timers.getNowMillis() < nextProbeMillis) {
-            return false;
-        }
-        nextProbeMillis = timers.getNowMillis() + PROBE_INTERVAL_MILLIS;
-        return true;
+        return Math.max(0, Math.round((dueMillis - nowMillis) * 1e6));
     }
 
     /** Returns whether enough retries are scheduled for the item that its next vote should use the priority path. */
@@ -118,24 +141,8 @@ public final class ContentionTracker {
         return hotItem.schedule.countSlotsAfter(clock.getNanos() / 1e6) >= MIN_BACKLOG_SLOT_COUNT;
     }
 
-    /**
-     * Returns whether a rejected writer is so near its timeout that it takes a free item without a deferral. Its hold is
-     * then longer, but no younger writer can take the item first (journal/retry-jitter.md).
-     */
-    public boolean isUrgent(Contention hotItem, int writerId) {
-        double nowMillis = clock.getNanos() / 1e6;
-        return hotItem.schedule.hasDeadlineBetween(
-                writerId, nowMillis, nowMillis + URGENT_TIMEOUT_SHARE * clientTimeoutMillis);
-    }
-
-    public void recordDeferral(double deferralMillis) {
-        // One pause must not move the next slots by much.
-        double maxErrorMillis = Math.max(meanDeferralMillis, 2 * MIN_DEFERRAL_MILLIS);
-        meanDeferralMillis += DEFERRAL_SAMPLE_WEIGHT * Math.min(deferralMillis - meanDeferralMillis, maxErrorMillis);
-    }
-
     private double getPlannedDeferralMillis() {
-        return meanDeferralMillis < MIN_DEFERRAL_MILLIS ? 0 : meanDeferralMillis;
+        return targetDeferralMillis < MIN_DEFERRAL_MILLIS ? 0 : targetDeferralMillis;
     }
 
     /**

@@ -2,6 +2,7 @@ package wold.transaction.contention;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 
 /**
  * The times at which the rejected writers of one item are expected to retry. A slot reserves nothing: any writer that finds the item
@@ -60,14 +61,14 @@ final class RetrySchedule {
         return timeMillis;
     }
 
-    /** Returns whether the writer has a slot, and its deadline is between the two times. */
-    boolean hasDeadlineBetween(int writerId, double startMillis, double endMillis) {
+    /** Returns the time of the writer's slot, if it is within {@code maxDistanceMillis} of {@code nowMillis}. */
+    OptionalDouble findSlot(int writerId, double nowMillis, double maxDistanceMillis) {
         for (Slot slot : slots) {
-            if (slot.writerId == writerId && slot.deadlineMillis >= startMillis && slot.deadlineMillis <= endMillis) {
-                return true;
+            if (slot.writerId == writerId && Math.abs(slot.timeMillis - nowMillis) <= maxDistanceMillis) {
+                return OptionalDouble.of(slot.timeMillis);
             }
         }
-        return false;
+        return OptionalDouble.empty();
     }
 
     int countSlotsAfter(double timeMillis) {

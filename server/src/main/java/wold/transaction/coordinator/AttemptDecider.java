@@ -33,6 +33,10 @@ final class AttemptDecider {
             return;
         }
         attempt.recordVote(part, report);
+        if (report.hasHotItem()) {
+            part.hot = true;
+            attempt.hasHotPart = true;
+        }
         // Under overload, thousands of items have a conflict by chance, and hot parts are prepared one after another.
         for (int index = 0; report.hasHotItem() && index < part.reasons.size(); index++) {
             if (part.reasons.get(index).code() == Reason.Code.CONFLICT) {

@@ -178,11 +178,6 @@ public final class Coordinator {
                     attempt.answerInspections();
                 }
             }
-            case Message.Deferral deferral -> {
-                if (attempt != null && attempt.getPhase() == Attempt.Phase.VOTING) {
-                    prepares.handleDeferral(attempt, deferral);
-                }
-            }
             case Message.DelegationRequest request -> {
                 if (attempt != null && attempt.getPhase() == Attempt.Phase.VOTING) {
                     prepares.handleDelegationRequest(attempt, request);

@@ -27,13 +27,13 @@ final class PrepareSender {
         orderHotParts(attempt, operations);
         for (Part part : attempt.parts) {
             if (!part.awaitsEarlierVote) {
-                sendPrepare(attempt, part, part.hot ? Message.Prepare.Kind.LATER : Message.Prepare.Kind.FIRST, 0);
+                sendPrepare(attempt, part, part.hot ? Message.Prepare.Kind.LATER : Message.Prepare.Kind.FIRST);
             }
         }
     }
 
     void sendLaterPrepare(Attempt attempt, Part part) {
-        sendPrepare(attempt, part, Message.Prepare.Kind.LATER, 0);
+        sendPrepare(attempt, part, Message.Prepare.Kind.LATER);
     }
 
     /**
@@ -41,36 +41,8 @@ final class PrepareSender {
      * sequential, so their sum can exceed any fixed timeout. Callers must bound the number of calls per part.
      */
     void sendDelayedPrepare(Attempt attempt, Part part) {
-        restartVoteTimer(attempt);
-        sendLaterPrepare(attempt, part);
-    }
-
-    private void restartVoteTimer(Attempt attempt) {
         attempt.voteTimerStartMillis = services.timers.getNowMillis();
-    }
-
-    /**
-     * The hot mark lasts until this coordinator has the other durable votes, and its ConditionalCommit has arrived. The
-     * Deferral's round trip covers those two messages, and a further wait covers their jitter.
-     */
-    void handleDeferral(Attempt attempt, Message.Deferral deferral) {
-        Part part = attempt.getPart(deferral.participantShard());
-        if (!part.hot && !part.voteDurable && !attempt.isPrepareWithheld(part)) {
-            part.hot = true;
-            attempt.hasHotPart = true;
-            Runnable sendDeferredPrepare = () -> {
-                if (attempt.leader.isServing() && attempt.outcome == null && part.voteIndex == 0) {
-                    restartVoteTimer(attempt);
-                    sendPrepare(attempt, part, Message.Prepare.Kind.LATER, deferral.timeMicros());
-                }
-            };
-            if (attempt.isReleased() || attempt.hasDurableYesVotesExcept(part)) {
-                sendDeferredPrepare.run();
-            } else {
-                services.deferrals.schedulePrepare(attempt.firstPrepareNanos, sendDeferredPrepare);
-            }
-            services.reachFaultPoint("coordinator.afterDeferral");
-        }
+        sendLaterPrepare(attempt, part);
     }
 
     void handleDelegationRequest(Attempt attempt, Message.DelegationRequest request) {
@@ -164,7 +136,7 @@ final class PrepareSender {
         }
     }
 
-    private void sendPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind, int deferralMicros) {
+    private void sendPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind) {
         LastAgent agent = attempt.lastAgent;
         boolean isAgent = agent != null && part.equals(agent.part);
         // A last agent that has voted on a copy of its first Prepare gets no final one.
@@ -189,7 +161,6 @@ final class PrepareSender {
                         attempt.retryLatencyMillis,
                         (int) attempt.getPayload().low(),
                         mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
-                        deferralMicros,
                         delegation == null ? part.allowedBytes : getFinalAllowance(attempt, part),
                         delegation));
     }

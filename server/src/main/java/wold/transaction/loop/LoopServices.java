@@ -16,7 +16,7 @@ import wold.time.ClusterClock;
 import wold.time.TimerWheel;
 import wold.transaction.contention.ConflictModes;
 import wold.transaction.contention.ContentionTracker;
-import wold.transaction.contention.DeferralTimer;
+import wold.transaction.contention.DeferredPrepares;
 import wold.transaction.protocol.Caller;
 import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
@@ -34,7 +34,7 @@ public final class LoopServices {
     public final BatchClock markClock;
 
     public final ContentionTracker contention;
-    public final DeferralTimer deferrals;
+    public final DeferredPrepares deferrals;
     public final LoadControl loadControl;
     public final AdmissionPolicy policy;
     public final Admission admission;
@@ -85,7 +85,7 @@ public final class LoopServices {
         timers = new TimerWheel(context.clock());
         markClock = new BatchClock(context.clock());
         contention = new ContentionTracker(timers, markClock, context.random(), settings.clientTimeoutMillis());
-        deferrals = new DeferralTimer(markClock);
+        deferrals = new DeferredPrepares(markClock);
         this.loadControl = loadControl;
         policy = loadControl.getPolicy();
         admission = new Admission(this, storage);

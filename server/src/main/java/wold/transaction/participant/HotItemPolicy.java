@@ -1,6 +1,8 @@
 package wold.transaction.participant;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
@@ -9,6 +11,7 @@ import wold.transaction.contention.ItemKey;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
 import wold.transaction.replica.ShardLeader;
@@ -18,12 +21,10 @@ import wold.transaction.replica.ShardLeader;
  * rule depends on them.
  */
 final class HotItemPolicy {
-    private static final int CLOCK_MICROS_MASK = (1 << 28) - 1;
-    /** A longer deferral was measured across a pause, or by another leader's clock. */
-    private static final int MAX_DEFERRAL_MICROS = 500_000;
-
     private final LoopServices services;
     private final TailItems items;
+    /** For how long the Prepare that is being evaluated was deferred. */
+    private double deferralMillis;
 
     HotItemPolicy(LoopServices services, TailItems items) {
         this.services = services;
@@ -46,38 +47,66 @@ final class HotItemPolicy {
             return null;
         }
         int weight = 0;
-        Contention exclusiveItem = null;
-        Mark exclusiveItemMark = null;
+
         for (Operation operation : prepare.operations()) {
             Contention hotItem = services.contention.findHotItem(operation.key());
             if (hotItem != null && services.conflictModes.isPipelined(operation.key())) {
                 weight = Math.max(weight, hotItem.pipelined.countRequest(WritePrograms.isWrite(operation.program())));
-            } else if (hotItem != null && exclusiveItem == null) {
-                exclusiveItem = hotItem;
-                exclusiveItemMark = items.findConflictingMark(leader, operation);
             }
         }
-        if (weight > 0) {
-            return hasExclusiveConflict(leader, prepare)
-                    ? null
-                    : new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), weight);
+        return weight == 0 || hasExclusiveConflict(leader, prepare)
+                ? null
+                : new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), weight);
+    }
+
+    /** Returns false if {@code prepare} is to be evaluated now. Otherwise it runs {@code evaluate} later. */
+    boolean deferPrepare(ShardLeader leader, Message.Prepare prepare, Runnable evaluate) {
+        Operation operation = findDeferrableOperation(prepare);
+        if (operation == null) {
+            return false;
         }
-        boolean defers = exclusiveItem != null
-                && prepare.kind() == Message.Prepare.Kind.FIRST
-                && !(exclusiveItemMark == null && services.contention.isUrgent(exclusiveItem, prepare.writerId()))
-                && services.contention.shouldDefer(
-                        exclusiveItem,
-                        exclusiveItemMark == null
-                                ? OptionalLong.empty()
-                                : OptionalLong.of(exclusiveItemMark.createdNanos));
-        return defers ? new Message.Deferral(prepare.attempt(), leader.shard, getClockMicros()) : null;
+        Contention hotItem = Objects.requireNonNull(services.contention.findHotItem(operation.key()));
+        Mark mark = items.findConflictingMark(leader, operation);
+        long delayNanos = services.contention.computeDeferralNanos(
+                hotItem, prepare.writerId(), mark == null ? OptionalLong.empty() : OptionalLong.of(mark.createdNanos));
+        int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
+        if (delayNanos == 0 || services.memory.getWriteBudget(requestBytes).isExhausted()) {
+            return false;
+        }
+        services.memory.reserveWrite(requestBytes);
+        long arrivalNanos = services.markClock.getNanos();
+        services.deferrals.addPrepare(delayNanos, () -> {
+            services.memory.releaseWrite(requestBytes);
+            deferralMillis = (services.markClock.getNanos() - arrivalNanos) / 1e6;
+            evaluate.run();
+            deferralMillis = 0;
+        });
+        services.reachFaultPoint("participant.afterDeferral");
+        return true;
+    }
+
+    /** Returns whether the coordinator needs the tentative {@code vote} for a ConditionalCommit. */
+    boolean awaitsConditionalCommit(Vote vote, Message.Prepare prepare) {
+        return vote.hotItem != null && findDeferrableOperation(prepare) != null;
+    }
+
+    /** Returns the first operation of a first Prepare on a hot item of an exclusive table. */
+    private @Nullable Operation findDeferrableOperation(Message.Prepare prepare) {
+        List<Operation> operations = prepare.operations();
+        for (int index = 0; prepare.kind() == Message.Prepare.Kind.FIRST && index < operations.size(); index++) {
+            byte[] key = operations.get(index).key();
+            if (services.contention.findHotItem(key) != null && !services.conflictModes.isPipelined(key)) {
+                return operations.get(index);
+            }
+        }
+        return null;
     }
 
     /** Updates the estimates with the new {@code vote}, and sets its retry delay if it reports a conflict. */
     void recordVote(Vote vote, Message.Prepare prepare) {
-        double deferralMillis = vote.hotItem == null ? 0 : measureDeferralMillis(prepare);
-        if (deferralMillis > 0) {
-            services.contention.recordDeferral(deferralMillis);
+        if (vote.isPending() && awaitsConditionalCommit(vote, prepare)) {
+            Contention markedItem = Objects.requireNonNull(vote.hotItem);
+            vote.leader.awaitCommit(vote.index, services.contention.trackMark(markedItem, vote.createdNanos));
         }
         if (vote.hotItem != null && vote.isPending() && services.contention.hasBacklog(vote.hotItem)) {
             services.priorityPath.accept(vote.leader.shard);
@@ -155,16 +184,5 @@ final class HotItemPolicy {
             }
         }
         return false;
-    }
-
-    /** Never returns 0. */
-    private int getClockMicros() {
-        return ((int) (services.markClock.getNanos() / 1_000) & CLOCK_MICROS_MASK) | 1;
-    }
-
-    /** Returns 0 if {@code prepare} answers no Deferral. */
-    private double measureDeferralMillis(Message.Prepare prepare) {
-        int micros = (getClockMicros() - prepare.deferralMicros()) & CLOCK_MICROS_MASK;
-        return prepare.deferralMicros() != 0 && micros <= MAX_DEFERRAL_MICROS ? micros / 1e3 : 0;
     }
 }

@@ -59,7 +59,7 @@ final class Voter {
                 resumePrepare(leader, senderId, prepare, meter);
             });
             services.reachFaultPoint("participant.afterFinalPreparePostponed");
-        } else {
+        } else if (!hotItems.deferPrepare(leader, prepare, () -> resumePrepare(leader, senderId, prepare, meter))) {
             answerPrepare(leader, senderId, prepare, meter);
         }
     }
@@ -99,7 +99,7 @@ final class Voter {
         if (leader.isCommitted(vote.index)) {
             reporter.sendReport(vote, true);
         } else if (!vote.reasons.isEmpty()
-                || (prepare.reportsTentative()
+                || ((prepare.reportsTentative() || hotItems.awaitsConditionalCommit(vote, prepare))
                         && (isRepeated || leader.collectedReads == null || !leader.collectedReads.omitsReport(vote)))) {
             vote.reportedTentative = true;
             reporter.sendReport(vote, false);

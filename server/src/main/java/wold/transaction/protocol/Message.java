@@ -76,7 +76,6 @@ public sealed interface Message {
      * @param noticeNodeId the gateway that can have the outcome before this vote is known to be durable, or no node
      * @param retryLatencyMillis the least time from a conflict until the client's retry is back at the participant
      * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
-     * @param deferralMicros the time of the Deferral that this answers, or 0
      * @param allowedBytes 0, the size that answers a {@link SizeReport}, or {@link #TOO_LARGE}
      * @param delegation set only in a final Prepare
      */
@@ -91,7 +90,7 @@ public sealed interface Message {
             int retryLatencyMillis,
             int writerId,
             Kind kind,
-            int deferralMicros,
+
             int allowedBytes,
             @Nullable Delegation delegation)
             implements CoordinatorMessage {
@@ -100,7 +99,7 @@ public sealed interface Message {
 
         /** The answers that a participant without a vote may give instead of casting one. */
         public enum Kind {
-            /** Deferral or DelegationRequest. */
+            /** DelegationRequest. The participant may also defer its vote. */
             FIRST,
             /** DelegationRequest. */
             LATER,
@@ -154,12 +153,6 @@ public sealed interface Message {
             return voteId.shard();
         }
     }
-
-    /**
-     * Answers a first Prepare of a hot item without a vote: the participant keeps nothing, and is to be prepared last.
-     * {@code timeMicros} is odd, and has the low bits of the participant's clock.
-     */
-    record Deferral(Position attempt, int participantShard, int timeMicros) implements ParticipantMessage {}
 
     /**
      * Answers a Prepare of a hot item in a pipelined table: the participant has no vote at {@code tailPosition}, keeps

@@ -36,7 +36,7 @@ public final class MessageCodec {
         ORPHAN_QUERY,
         ORPHAN_RELEASE,
         WATERMARK_REPORT,
-        DEFERRAL,
+
         SIZE_REPORT,
         SPACE_REFUSAL,
         DELEGATION_REQUEST,
@@ -134,10 +134,6 @@ public final class MessageCodec {
                 beginMessage(nodeId, address, Type.SIZE_REPORT, report.attempt())
                         .writeVarint(report.participantShard())
                         .writeVarint(report.itemBytes());
-            case Message.Deferral deferral ->
-                beginMessage(nodeId, address, Type.DEFERRAL, deferral.attempt())
-                        .writeVarint(deferral.participantShard())
-                        .writeVarint(deferral.timeMicros());
             case Message.ConditionalCommit commit -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.CONDITIONAL_COMMIT, commit.attempt());
                 writePosition(writer, commit.voteId());
@@ -196,7 +192,6 @@ public final class MessageCodec {
                 .writeVarint(prepare.retryLatencyMillis())
                 .writeInt(prepare.writerId())
                 .writeByte(prepare.kind().ordinal())
-                .writeVarint(prepare.deferralMicros())
                 .writeVarint(prepare.allowedBytes());
         if (delegation != null) {
             writePosition(writer, delegation.requestPosition());
@@ -265,7 +260,6 @@ public final class MessageCodec {
             case SPACE_REFUSAL -> new Message.SpaceRefusal(readPosition(reader), reader.readVarint());
             case RANGE_REFUSAL -> new Message.RangeRefusal(readPosition(reader), reader.readVarint());
             case SIZE_REPORT -> new Message.SizeReport(readPosition(reader), reader.readVarint(), reader.readVarint());
-            case DEFERRAL -> new Message.Deferral(readPosition(reader), reader.readVarint(), reader.readVarint());
             case CONDITIONAL_COMMIT ->
                 new Message.ConditionalCommit(
                         readPosition(reader), readPosition(reader), reader.readVarint(), reader.readLong());
@@ -355,7 +349,6 @@ public final class MessageCodec {
                 reader.readVarint(),
                 reader.readInt(),
                 reader.readEnum(PREPARE_KINDS),
-                reader.readVarint(),
                 reader.readVarint(),
                 (flags & DELEGATION_FLAG) == 0
                         ? null

@@ -133,51 +133,66 @@ class ContentionTrackerTest {
     }
 
     @Test
-    void findsUrgentWritersAndBacklogFromTheSlots() {
+    void findsBacklogFromTheSlots() {
         recordHold(42);
         IntStream.rangeClosed(1, 3).forEach(writerId -> assignSlot(writerId, 42));
         var hotItem = tracker.findHotItem(KEY);
         assertThat(tracker.hasBacklog(hotItem)).isTrue();
-        assertThat(tracker.isUrgent(hotItem, 1)).isFalse();
 
         clock.nowNanos += 400 * MILLISECOND_NANOS;
         assertThat(tracker.hasBacklog(hotItem)).isFalse();
-        assertThat(tracker.isUrgent(hotItem, 1)).isTrue();
-        assertThat(tracker.isUrgent(hotItem, 4)).isFalse();
-
-        clock.nowNanos += 600 * MILLISECOND_NANOS;
-        assertThat(tracker.isUrgent(hotItem, 1)).isFalse();
     }
 
     @Test
-    void plansAHotItemByItsOwnHoldAndDeferral() {
-        recordHold(60);
-        assignSlots(3, 0);
-        var hotItem = tracker.findHotItem(KEY);
-        clock.nowNanos += 1_000 * MILLISECOND_NANOS;
-        tracker.recordHold(hotItem, clock.nowNanos - 42 * MILLISECOND_NANOS);
-        IntStream.range(0, 100).forEach(_ -> tracker.recordDeferral(16));
+    void defersUntilDurableVotesHardlyWaitForTheirCoordinators() {
+        var hotItem = createDeferredItem(17);
 
-        assertThat(assignSlot(1, 0)).isEqualTo(42 + 4 - 16);
-        assertThat(tracker.shouldDefer(hotItem, OptionalLong.of(clock.nowNanos - 20 * MILLISECOND_NANOS)))
-                .isFalse();
-        assertThat(tracker.shouldDefer(hotItem, OptionalLong.of(clock.nowNanos - 30 * MILLISECOND_NANOS)))
-                .isTrue();
-        assertThat(tracker.shouldDefer(hotItem, OptionalLong.empty())).isTrue();
+        assertThat(computeDeferralMillis(hotItem, 1, OptionalLong.empty())).isEqualTo(16);
+        assertThat(computeDeferralMillis(createDeferredItem(0), 1, OptionalLong.empty()))
+                .isZero();
     }
 
     @Test
-    void defersOnlyToMeasureWhileDeferralsAreShort() {
+    void rejectsAtOnceIfTheMarkOutlastsTheDeferral() {
+        var hotItem = createDeferredItem(17);
+
+        assertThat(computeDeferralMillis(hotItem, 1, OptionalLong.of(clock.nowNanos - 20 * MILLISECOND_NANOS)))
+                .isZero();
+        assertThat(computeDeferralMillis(hotItem, 1, OptionalLong.of(clock.nowNanos - 30 * MILLISECOND_NANOS)))
+                .isEqualTo(16);
+    }
+
+    @Test
+    void evaluatesARetryAtItsSlotWhetherItArrivesEarlyOrLate() {
+        var hotItem = createDeferredItem(17);
+        int delayMillis = assignSlot(1, 0);
+
+        clock.nowNanos += (delayMillis - 7) * MILLISECOND_NANOS;
+        assertThat(computeDeferralMillis(hotItem, 1, OptionalLong.empty())).isBetween(22L, 24L);
+        clock.nowNanos += 14 * MILLISECOND_NANOS;
+        assertThat(computeDeferralMillis(hotItem, 1, OptionalLong.empty())).isBetween(8L, 10L);
+        clock.nowNanos += 14 * MILLISECOND_NANOS;
+        assertThat(computeDeferralMillis(hotItem, 1, OptionalLong.empty())).isZero();
+    }
+
+    /** Votes are durable after 42 ms. Without a deferral, their coordinators answer {@code lagMillis} later. */
+    private ContentionTracker.Contention createDeferredItem(int lagMillis) {
         assignSlots(3, 0);
         var hotItem = tracker.findHotItem(KEY);
-        IntStream.range(0, 100).forEach(_ -> tracker.recordDeferral(0.5));
-        tracker.recordDeferral(400);
+        for (int holdCount = 0; holdCount < 200; holdCount++) {
+            long deferralNanos = tracker.computeDeferralNanos(hotItem, 1, OptionalLong.empty());
+            long markNanos = clock.nowNanos;
+            Runnable recordDurable = tracker.trackMark(hotItem, markNanos);
+            clock.nowNanos += 42 * MILLISECOND_NANOS;
+            recordDurable.run();
+            clock.nowNanos += Math.max(0, lagMillis * MILLISECOND_NANOS - deferralNanos);
+            tracker.recordHold(hotItem, markNanos);
+        }
+        return hotItem;
+    }
 
-        assertThat(tracker.shouldDefer(hotItem, OptionalLong.empty())).isTrue();
-        assertThat(tracker.shouldDefer(hotItem, OptionalLong.empty())).isFalse();
-        clock.nowNanos += 300 * MILLISECOND_NANOS;
-        timers.tick();
-        assertThat(tracker.shouldDefer(hotItem, OptionalLong.empty())).isTrue();
+    private long computeDeferralMillis(ContentionTracker.Contention hotItem, int writerId, OptionalLong markNanos) {
+        return Math.round(tracker.computeDeferralNanos(hotItem, writerId, markNanos) / 1e6);
     }
 
     private void recordHold(int holdMillis) {

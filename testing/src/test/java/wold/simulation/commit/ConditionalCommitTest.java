@@ -2,7 +2,6 @@ package wold.simulation.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.CONDITIONAL_COMMIT;
-import static wold.simulation.Scenario.DEFERRAL;
 import static wold.simulation.Scenario.NEIGHBOR_SHARD;
 import static wold.simulation.Scenario.PREPARE;
 import static wold.simulation.Scenario.REMOTE_SHARD;
@@ -56,11 +55,10 @@ class ConditionalCommitTest {
 
     @Test
     void clearsTheHotMarkBeforeTheCoordinatorDecides() {
-        AtomicInteger deferralCount = scenario.countMessages(DEFERRAL);
+
         scenario.sendUntilFault(SITE_A, transaction, AFTER_SEND, _ -> scenario.dropMessages(VOTE_REPORT, RESOLVE));
         scenario.scheduler.runFor(100 * MILLISECOND);
 
-        assertThat(deferralCount).hasValue(1);
         assertThat(scenario.getMarkCount()).isEqualTo(1);
         scenario.assertApplied(hotKey, transaction);
     }
@@ -129,7 +127,7 @@ class ConditionalCommitTest {
         scenario.cluster.network.addFilter((sender, _, type, _) ->
                 type == VOTE_REPORT && sender.equals(hotLeader) ? 650 * MILLISECOND : MessageFilter.PASS);
         AtomicInteger commitCount = scenario.countMessages(CONDITIONAL_COMMIT);
-        scenario.sendUntilFault(SITE_A, transaction, "coordinator.afterDeferral", _ -> {});
+        scenario.sendUntilFault(SITE_A, transaction, "participant.afterVoteAppended", _ -> {});
         scenario.waitUntil("both items are marked", () -> scenario.getMarkCount() == 2);
         voteTentativeNoAtNewLeader();
         assertThat(scenario.getMarkCount()).isZero();

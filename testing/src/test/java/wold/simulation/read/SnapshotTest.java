@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wold.history.Condition;
 import wold.history.Mutation;
 import wold.item.Digest;
+import wold.raft.RaftMessage;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.simulation.ItemModel;
@@ -103,6 +104,11 @@ class SnapshotTest {
     @ValueSource(booleans = {false, true})
     void excludesATransactionThatAConditionalCommitInstalls(boolean beginsBeforeCut) {
         makeUncutKeyHot();
+        // The hot vote must be the last to become durable.
+        scenario.cluster.network.addFilter(
+                (_, _, type, address) -> type == RaftMessage.ACKNOWLEDGEMENT && address == UNCUT_SHARD
+                        ? 20 * MILLISECOND
+                        : SimulatedNetwork.MessageFilter.PASS);
         scheduleCut(beginsBeforeCut);
         scenario.sendUntilFault(
                 SITE_A, second, "coordinator.afterConditionalCommit", _ -> scenario.dropMessages(RESOLVE));
