@@ -15,7 +15,6 @@ from .network import SITES, Network, get_address
 from .processes import SharedValues, compile_program, run_command, start_pinned_process, wait_until
 
 CLIENT_PORT = 8000
-CORES_PER_NODE = 2
 # Gives a node its own /dev/shm and boot id, as on its own machine.
 MOUNT_SCRIPT = 'mount --bind "$0/shm" /dev/shm && mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && exec "$@"'
 
@@ -97,7 +96,7 @@ class Cluster:
         self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         cores = iter(arguments.node_cores)
         self.nodes = [
-            Node(self, site, index, [next(cores) for _ in range(CORES_PER_NODE)])
+            Node(self, site, index, [next(cores) for _ in range(arguments.cores_per_node)])
             for site in SITES
             for index in range(arguments.nodes_per_site)
         ]
@@ -127,9 +126,10 @@ class Cluster:
         options = ["--hosts", hosts_file, "--base-port", CLIENT_PORT, "--data-directory", self.directory / "data"]
         run_command(self.arguments.wold, "deploy", "--dir", self.deployment_directory, *options)
         self.tls_context.load_verify_locations(self.deployment_directory / "ca.pem")
+        settings = f"memory_mib = {self.arguments.memory}\n" + ("warm_up = true\n" if self.arguments.cores_per_node == 1 else "")
         for node in self.nodes:
             config_file = node.get_config_file()
-            config_file.write_text(f"memory_mib = {self.arguments.memory}\n{config_file.read_text()}")
+            config_file.write_text(settings + config_file.read_text())
             node.start_process()
         run_command(self.arguments.wold, "cluster", "found", "--dir", self.deployment_directory)
         wait_until(self.is_settled, "warm and ready nodes, with all leaders in site a")
