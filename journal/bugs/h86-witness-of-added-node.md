@@ -1,6 +1,7 @@
 # H86: the witnesses of added nodes stopped the upgrade after a rollback
 
 **Fixed in 0.4.0** by [a new cluster id for each rollback](../upgrade-rollback.md). The mechanisms, tests and open cases below are those of 0.3.0.
+`UpgradeTest.movesShardsToTheSameNodeAgainAfterARollbackAndAReboot` covers the fix.
 
 **Found by** a model tester of the operator's tools (`upgrade_after_rollback_with_added_nodes`).
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Creates the archive that UpgradeTest opens: a cluster that was killed under load, shortly after a checkpoint.
-# Usage: create-archive.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. format-1.tar.gz comes from commit 7f39cdd,
-# format-2.tar.gz from 7756e9b, and format-3.tar.gz from f33c1e6.
+# Usage: create-archive.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE [--deleted-table]. format-1.tar.gz comes from commit 7f39cdd,
+# format-2.tar.gz from 7756e9b, and format-3.tar.gz from f33c1e6. With --deleted-table, as for format-1-deleted-table.tar.gz,
+# one purchase and the deletion of its events table replace the load.
 set -euo pipefail
 wold=$1 archive=$(readlink -f "$2") directory=$(mktemp -d)/cluster
 readonly base_port=18640 worker_count=12
@@ -60,6 +61,13 @@ add_format_3_state() {
   rm -r "$directory/c1"
 }
 
+write_archive() {
+  "$wold" cluster stop --dir "$directory"
+  wait
+  tar --create --gzip --file "$archive" --directory "$directory" --owner=0 --group=0 \
+    --exclude=load-started --exclude=startup-reserve --exclude=node.log --exclude='*.pid' --exclude='LOG*' --exclude='OPTIONS-*' .
+}
+
 read_setting() {
   sed -n "s/^$1 = \"\(.*\)\"/\1/p" "$directory/cluster.toml"
 }
@@ -83,6 +91,13 @@ send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"all-types"},"nu
 send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"deleted"}}}'
 send_purchase late-member declined 1 && exit 1
 send_request PutItem '{"TableName":"accounts","Item":{"id":{"S":"late-member"},"balance":{"N":"1000"}}}'
+if [[ ${3:-} == --deleted-table ]]; then
+  send_purchase member-0 before-deletion 1
+  send_request DeleteTable '{"TableName":"events"}'
+  while send_request DescribeTable '{"TableName":"events"}'; do sleep 0.2; done
+  write_archive
+  exit
+fi
 data_format=$("$wold" --version | sed -n 's/.*data format \([0-9]*\).*/\1/p' || true)
 ((data_format < 3)) || add_format_3_state
 
@@ -97,7 +112,4 @@ for node in a0 b0 c0; do
 done
 ((data_format < 3)) || increment_counter in-log
 send_request DeleteItem '{"TableName":"accounts","Key":{"id":{"S":"deleted"}}}'
-"$wold" cluster stop --dir "$directory"
-wait
-tar --create --gzip --file "$archive" --directory "$directory" --owner=0 --group=0 \
-  --exclude=load-started --exclude=startup-reserve --exclude=node.log --exclude='*.pid' --exclude='LOG*' --exclude='OPTIONS-*' .
+write_archive

@@ -101,6 +101,88 @@ class UpgradeTest {
         }
     }
 
+    /** The record's digest has the id of a table whose name and keys release 0.1.0 discarded. */
+    @Test
+    void reportsNoMismatchForATokenWhoseTableLeftNoDefinition() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive("format-1-deleted-table");
+            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
+                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
+                assertResendIsIncomparable(client);
+                client.createTable(table -> table.tableName("events")
+                        .billingMode("PAY_PER_REQUEST")
+                        .keySchema(
+                                key -> key.attributeName("id").keyType("HASH"),
+                                key -> key.attributeName("event").keyType("RANGE"))
+                        .attributeDefinitions(
+                                key -> key.attributeName("id").attributeType("S"),
+                                key -> key.attributeName("event").attributeType("S")));
+                assertResendIsIncomparable(client);
+                try (AdminClient admin = new AdminClient(cluster.getClusterFile())) {
+                    assertThat(admin.callCluster("DescribeTransaction", Map.of("ClientRequestToken", "before-deletion"))
+                                    .toString())
+                            .contains("COMMITTED");
+                }
+            }
+        }
+    }
+
+    private static void assertResendIsIncomparable(DynamoDbClient client) {
+        TransactWriteItemsRequest resend = createPurchase("member-0", "before-deletion", 1).toBuilder()
+                .overrideConfiguration(override ->
+                        override.addPlugin(configuration -> configuration.overrideConfiguration(
+                                settings -> settings.retryStrategy(retries -> retries.maxAttempts(1)))))
+                .build();
+        assertThatThrownBy(() -> client.transactWriteItems(resend))
+                .isInstanceOf(InternalServerErrorException.class)
+                .hasMessageContaining("cannot be compared");
+        assertThat(readAccount(client, "member-0"))
+                .containsEntry("balance", fromN(Integer.toString(OPENING_BALANCE - 1)));
+    }
+
+    /** The added node's witness has positions of the abandoned history for the shards that it receives again. */
+    @Test
+    void movesShardsToTheSameNodeAgainAfterARollbackAndAReboot() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive(2);
+            runShell("mkdir copies && cp -r --parents ?0/data copies");
+            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
+                    AdminClient admin = new AdminClient(cluster.getClusterFile())) {
+                cluster.addNode("b");
+                waitForStatus(
+                        admin,
+                        status ->
+                                hasMovedShards(status, cluster.getClusterFile().getNode("b1")));
+                // The restart raises the terms above those that the second history reaches.
+                cluster.stop();
+                cluster.startNodes(false);
+                Thread.sleep(2_000);
+            }
+            runShell("ls b1/*.witness && rm -r ?0/data b1/data && cp -r copies/?0 .");
+            rollBackCluster();
+            try (LocalCluster cluster = LocalCluster.open(directory);
+                    AdminClient admin = new AdminClient(cluster.getClusterFile());
+                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
+                cluster.startNodes(false);
+                waitForStatus(
+                        admin,
+                        status ->
+                                hasMovedShards(status, cluster.getClusterFile().getNode("b1")));
+                // The quorums of the moved shards now need b1.
+                cluster.killNode("c0");
+                assertThat(readEventsAndCheckBalances(client)).containsAll(readLines("committed.txt"));
+            }
+        }
+    }
+
+    private static boolean hasMovedShards(ClusterStatus status, ClusterFile.Node target) {
+        return status.isSettled()
+                && status.placement().moveCount() == 0
+                && status.placement().followerIds().stream().anyMatch(ids -> ids.contains(target.id()));
+    }
+
     @Test
     void refusesANodeThatWasAddedBeforeARollback() throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -402,10 +484,14 @@ class UpgradeTest {
     }
 
     private void extractArchive(int dataFormat) throws IOException, InterruptedException {
+        extractArchive("format-" + dataFormat);
+    }
+
+    private void extractArchive(String archiveName) throws IOException, InterruptedException {
         Process tar = new ProcessBuilder(
                         "tar",
                         "-xzf",
-                        "src/test/resources/upgrade/format-" + dataFormat + ".tar.gz",
+                        "src/test/resources/upgrade/" + archiveName + ".tar.gz",
                         "-C",
                         directory.toString())
                 .start();

@@ -30,6 +30,8 @@ public final class Failures {
     public static final Response NEWER_TABLE = ApiError.UNAVAILABLE.toResponse(
             NOT_STARTED
                     + "by its arrival or its X-Amz-Date, it may have been sent before the table of this name was created. Sign it again and check the clients' clocks, or send its TableId");
+    public static final Response INCOMPARABLE_PAYLOAD = ApiError.INTERNAL.toResponse(
+            "This token has an outcome from before the upgrade, whose payload cannot be compared with this request because a deleted table's definition is missing. It is not applied again; DescribeTransaction reports the outcome");
     static final Response UNKNOWN = ApiError.INTERNAL.toResponse(
             "The outcome of this request is unknown: no answer arrived before its deadline. It may or may not apply");
 

@@ -60,7 +60,11 @@ public final class TokenRequests {
         }
         Outcome outcome = decodeInlineOutcome(entry);
         if (!hasPayload(submit, entry.payload()) && !(outcome instanceof Outcome.Final(Result.Revoked _))) {
-            tokens.replyFromEntry(leader, caller, submit.token(), new Result.Mismatch());
+            tokens.replyFromEntry(
+                    leader,
+                    caller,
+                    submit.token(),
+                    new Result.Mismatch(!entry.origin().isKnown()));
             return;
         }
         if (outcome instanceof Outcome.Abandoned(Position abandonedAttempt)) {

@@ -44,8 +44,16 @@ public sealed interface Result {
     /** {@link Database#cancelTransaction} recorded a cancellation before the token had an outcome. */
     record Revoked() implements Result {}
 
-    /** The token is recorded with another payload. */
-    record Mismatch() implements Result {}
+    /**
+     * The token is recorded with another payload digest.
+     *
+     * @param isLegacyRecord whether the record may be of release 0.1.0, whose digests depend on table ids
+     */
+    record Mismatch(boolean isLegacyRecord) implements Result {
+        public Mismatch() {
+            this(false);
+        }
+    }
 
     /**
      * The request has no effect, because the ledger has the outcome of an identical one. That outcome is not replayed, since

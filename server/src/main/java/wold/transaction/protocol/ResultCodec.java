@@ -50,7 +50,7 @@ final class ResultCodec {
                         writeType(writer, Type.CANCELLED).writeVarint(cancelled.retryAfterMillis() + 1L),
                         cancelled.reasons());
             case Result.Revoked _ -> writeType(writer, Type.REVOKED);
-            case Result.Mismatch _ -> writeType(writer, Type.MISMATCH);
+            case Result.Mismatch mismatch -> writeType(writer, Type.MISMATCH).writeBoolean(mismatch.isLegacyRecord());
             case Result.Duplicate duplicate ->
                 writeType(writer, Type.DUPLICATE)
                         .writeBoolean(duplicate.hasApplied())
@@ -109,7 +109,7 @@ final class ResultCodec {
                 yield new Result.Cancelled(FieldCodec.readReasons(reader), retryAfterMillis);
             }
             case REVOKED -> new Result.Revoked();
-            case MISMATCH -> new Result.Mismatch();
+            case MISMATCH -> new Result.Mismatch(reader.readBoolean());
             case DUPLICATE -> new Result.Duplicate(reader.readBoolean(), reader.readBoolean());
             case IN_PROGRESS -> new Result.InProgress();
             case ABSENT -> new Result.Absent();

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.codec.ByteWriter;
 import wold.expression.Dialect;
@@ -188,24 +187,6 @@ class TokenSchemaTest {
         assertThat(callDatabase((database, answer) -> database.writeTransaction(
                         new RequestDigests().digestToken("order-1"), payload, operations, answer)))
                 .isInstanceOf(Result.Committed.class);
-
-        assertThat(sendTransaction(action)).hasToString("{}");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "L11: nothing relates the table id in a digest of release 0.1.0 to the name of a table that an earlier release deleted",
-            withExceptions = AssertionError.class)
-    void replaysCommitOfTheFirstReleaseWhoseTableLeftNoDefinition() {
-        createTable("k", "N", null);
-        List<Operation> operations = List.of(compileLeniently("REMOVE a", null));
-        Digest payload = Operation.computeDigest(operations, new ByteWriter(0));
-        callDatabase((database, answer) ->
-                database.writeTransaction(new RequestDigests().digestToken("order-1"), payload, operations, answer));
-        String action = "{'Update':{'TableName':'orders','Key':{'k':{'N':'1'}},'UpdateExpression':'REMOVE a'}}";
-        api.sendSuccessfulRequest("TransactWriteItems", "{" + TOKEN + ",'TransactItems':[" + action + "]}");
-        deleteTable();
 
         assertThat(sendTransaction(action)).hasToString("{}");
     }

@@ -1,7 +1,12 @@
 package wold.gateway.api.item;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +21,14 @@ import wold.gateway.api.ApiContext;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
+import wold.gateway.api.Failures;
 import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.item.Digest;
 import wold.item.Items;
+import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
 import wold.item.RestorePoint;
@@ -256,6 +263,21 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
         return !isCompared;
     }
 
+    /** Returns whether the catalog proves which table each name denoted before the upgrade. A missing lower id may have had the same name. */
+    private boolean hasLegacyDefinitions() {
+        Catalog catalog = call.getContext().catalog();
+        Map<Integer, TableDefinition> tablesById = new HashMap<>();
+        catalog.getTables().forEach(table -> tablesById.put(table.id(), table));
+        catalog.getDeletedTables()
+                .entries()
+                .forEach(entry -> tablesById.put(entry.table().id(), entry.table()));
+        Set<String> provenNames = new HashSet<>();
+        for (int id = KeyLayout.FIRST_USER_TABLE_ID; tablesById.containsKey(id); id++) {
+            provenNames.add(tablesById.get(id).name());
+        }
+        return Arrays.stream(unboundActions).allMatch(action -> provenNames.contains(action.tableName()));
+    }
+
     private List<ItemReference.Name> listItems(List<Reason> reasons) {
         List<ItemReference.Name> items = new ArrayList<>(unboundActions.length);
         for (UnboundAction action : unboundActions) {
@@ -302,6 +324,8 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
             call.sendResponse(Cancellations.describeTransaction(cancelled, listItems(cancelled.reasons())));
         } else if (result instanceof Result.Mismatch && adoptInheritedPayload()) {
             run();
+        } else if (result instanceof Result.Mismatch mismatch && mismatch.isLegacyRecord() && !hasLegacyDefinitions()) {
+            call.sendResponse(Failures.INCOMPARABLE_PAYLOAD);
         } else if (result instanceof Result.Absent && rejection != null) {
             call.handleCatalogError(rejection.response());
         } else if (result instanceof Result.Refused && Call.isTableDeleted(result)) {
