@@ -43,6 +43,22 @@ on virtio, shared with other jobs (load average 20 to 50). Single runs; differen
 On a real full file system (a 400 MB tmpfs, filled and freed three times during writes, checkpoints and an install),
 writes were refused and resumed each time, and all 429,800 rows were present afterwards.
 
+## One sync per frame
+
+0.3.0 synced each frame's sequence to a second file, so that `--trust-disk` could not accept a damaged last frame
+([L12](bugs/l12-trusted-old-disk.md)). That doubled the log's syncs. With one sync, a node cannot tell such a frame from a torn one after a power loss.
+
+| option | result |
+| --- | --- |
+| Write the sequence after the frame, and flush both together | A volatile cache can keep only the sequence. A power loss of two sites would then stop their shards |
+| Acknowledge a frame once its successor is synced | Exact, but adds a sync interval to every commit |
+| Tell by the pattern of bad sectors | Needs atomic sectors, and a zeroed sector still looks torn |
+| Count every partial frame as lost entries | A power loss of all sites would need an operator |
+| **Ask the other replicas** | Chosen. A rebooted replica does so anyway. A partial frame without a marker now stores `UNCERTAIN_END` in each replica, which `--trust-disk` does not overrule |
+
+A frame ends with a copy of its header, so a partial frame shows if either end survives. The costs: a node that tore a frame waits for an absent site, or for that
+site's nodes on empty disks, even with `--trust-disk`. And if the only other copy of a damaged last frame is lost too, the shard continues without it, where 0.3.0 stopped.
+
 ## Direct writes, again
 
 [`file_io.c`](experiments/item-store/file_io.c) measured 78 to 81 µs of CPU for writing and syncing 64 KiB through the page

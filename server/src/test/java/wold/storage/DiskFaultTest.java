@@ -107,7 +107,7 @@ class DiskFaultTest {
         runNode(node -> node.commitRecords("first", "damaged-frame"));
         flipBit("damaged-frame", offset);
         Files.delete(root.resolve("marker"));
-        assertTrustedStart(DiskTrust.ROLLED_BACK);
+        assertTrustedStart(DiskTrust.UNCERTAIN_END);
     }
 
     @Test
@@ -122,11 +122,20 @@ class DiskFaultTest {
         }
         flipBit("damaged-frame", 0);
         Files.delete(root.resolve("marker"));
-        assertTrustedStart(DiskTrust.ROLLED_BACK);
+        assertTrustedStart(DiskTrust.UNCERTAIN_END);
     }
 
     @Test
-    void markerOfAnUpgradeContradictsAnOldCopyOnlyForThisRelease() throws IOException {
+void trustsATornFrameThatTheMarkerDoesNotCover() throws IOException {
+runNode(node -> { node.commitRecords("first"); node.crashPoint = "storage.frameWritten";
+assertThatThrownBy(() -> node.commitRecords("torn-frame")).isInstanceOf(StorageTestNode.Crash.class); });
+flipBit("torn-frame", 0);
+
+assertTrustedStart(DiskTrust.TRUSTED);
+}
+
+@Test
+void markerOfAnUpgradeContradictsAnOldCopyOnlyForThisRelease() throws IOException {
         runNode(node -> node.commitRecords("first"));
         Path ownerFile = root.resolve("data/state/owner");
         byte[] owner = Files.readAllBytes(ownerFile);

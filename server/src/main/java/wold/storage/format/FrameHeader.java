@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The header of one group commit. A frame is written only after its predecessor was synced, so a later header proves
- * that an unreadable frame was once durable.
+ * that an unreadable frame was once durable. The frame ends with a copy, which reveals a frame whose start is lost.
  *
  * @param lineage the random number shared by the log and store that were created together. No client knows it, so
  *     stored values cannot imitate a header.
  * @param sequence the position in the log, from 1 without gaps
  * @param installCount how many snapshot installs the store had synced
- * @param frameBytes header, body and padding
+ * @param frameBytes header, body, padding and the copy of the header
  */
 public record FrameHeader(
         long lineage,

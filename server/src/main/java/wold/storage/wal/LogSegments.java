@@ -21,7 +21,7 @@ public final class LogSegments {
     private static final int ZERO_FILL_BYTES = 1 << 20;
     private static final int SIZE_DOUBLING_COUNT = 6;
 
-    final SyncedSequenceFile syncedSequenceFile;
+    
 
     private final Disk disk;
     private final StorageSettings settings;
@@ -37,7 +37,6 @@ public final class LogSegments {
     /** Opens every segment as a spare. */
     public LogSegments(StorageContext context) {
         this.disk = context.environment().disk();
-        this.syncedSequenceFile = new SyncedSequenceFile(disk);
         this.settings = context.settings();
         this.zeros = context.environment()
                 .allocator()
@@ -128,6 +127,5 @@ public final class LogSegments {
     public synchronized void close() {
         chain.forEach(link -> link.file().close());
         spares.forEach(Disk.File::close);
-        syncedSequenceFile.closeFile();
     }
 }
