@@ -11,6 +11,7 @@
     <dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-epoll</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><classifier>linux-x86_64</classifier></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><classifier>linux-x86_64</classifier></dependency>
+    <dependency><groupId>software.amazon.cryptools</groupId><artifactId>AmazonCorrettoCryptoProvider</artifactId><version>2.5.0</version><classifier>linux-x86_64</classifier></dependency>
     <dependency><groupId>org.tomlj</groupId><artifactId>tomlj</artifactId><version>2.2.0</version></dependency>
     <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-exposition-textformats</artifactId><version>1.10.0</version></dependency>
     <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-instrumentation-jvm</artifactId><version>1.10.0</version></dependency>
@@ -35,8 +36,8 @@
             <id>unpack-native-libraries</id>
             <goals><goal>unpack-dependencies</goal></goals>
             <configuration>
-              <includeArtifactIds>lz4-java,netty-tcnative-boringssl-static,netty-transport-native-epoll,rocksdbjni</includeArtifactIds>
-              <includes>**/linux/amd64/*.so,**/*_x86_64.so,*-linux64.so</includes>
+              <includeArtifactIds>AmazonCorrettoCryptoProvider,lz4-java,netty-tcnative-boringssl-static,netty-transport-native-epoll,rocksdbjni</includeArtifactIds>
+              <includes>**/linux/amd64/*.so,**/*_x86_64.so,*-linux64.so,**/libamazonCorrettoCryptoProvider.so</includes>
               <fileMappers><org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/></fileMappers>
               <outputDirectory>${project.build.directory}/native</outputDirectory>
             </configuration>

@@ -70,7 +70,7 @@ public final class Lifecycle {
             case CURRENT, TRUSTED -> diskIdentity;
             case UNPROVEN -> storedIdentity == diskIdentity ? HardState.UNPROVEN : storedIdentity;
             case UNCERTAIN_END -> HardState.UNCERTAIN_END;
-case INCOMPLETE -> HardState.INCOMPLETE;
+            case INCOMPLETE -> HardState.INCOMPLETE;
         };
         if (newIdentity != storedIdentity) {
             group.storage.writeDiskIdentity(newIdentity);

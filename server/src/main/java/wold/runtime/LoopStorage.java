@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.crypto.RecordCipher;
 
 /** One loop's view of the node's write-ahead log and item store. Only that loop calls it, and no method blocks. */
 public interface LoopStorage {
@@ -41,6 +42,11 @@ public interface LoopStorage {
     ShardStore getStore(int shard);
 
     ScratchFile getScratchFile();
+
+    /** Returns the cipher that seals everything in the node's files. */
+    default RecordCipher getCipher() {
+        return RecordCipher.createPlaintextCipher();
+    }
 
     /** Returns native memory for random access, which is valid while it is referenced and this storage is open. */
     default MemorySegment allocateMemory(int byteCount) {

@@ -126,16 +126,19 @@ class DiskFaultTest {
     }
 
     @Test
-void trustsATornFrameThatTheMarkerDoesNotCover() throws IOException {
-runNode(node -> { node.commitRecords("first"); node.crashPoint = "storage.frameWritten";
-assertThatThrownBy(() -> node.commitRecords("torn-frame")).isInstanceOf(StorageTestNode.Crash.class); });
-flipBit("torn-frame", 0);
+    void trustsATornFrameThatTheMarkerDoesNotCover() throws IOException {
+        runNode(node -> {
+            node.commitRecords("first");
+            node.crashPoint = "storage.frameWritten";
+            assertThatThrownBy(() -> node.commitRecords("torn-frame")).isInstanceOf(StorageTestNode.Crash.class);
+        });
+        flipBit("torn-frame", 0);
 
-assertTrustedStart(DiskTrust.TRUSTED);
-}
+        assertTrustedStart(DiskTrust.TRUSTED);
+    }
 
-@Test
-void markerOfAnUpgradeContradictsAnOldCopyOnlyForThisRelease() throws IOException {
+    @Test
+    void markerOfAnUpgradeContradictsAnOldCopyOnlyForThisRelease() throws IOException {
         runNode(node -> node.commitRecords("first"));
         Path ownerFile = root.resolve("data/state/owner");
         byte[] owner = Files.readAllBytes(ownerFile);

@@ -56,8 +56,11 @@ public record DiskEvidence(long storedIdentity, long diskIdentity, Observation o
             case ProcessStart(DiskTrust trust) ->
                 switch (trust) {
                     case BY_IDENTITY -> byIdentity;
-                    case TRUSTED -> evidence.storedIdentity == HardState.UNCERTAIN_END ? ReplicaClass.UNCERTAIN_END : ReplicaClass.TRUSTED;
-case UNCERTAIN_END -> ReplicaClass.UNCERTAIN_END;
+                    case TRUSTED ->
+                        evidence.storedIdentity == HardState.UNCERTAIN_END
+                                ? ReplicaClass.UNCERTAIN_END
+                                : ReplicaClass.TRUSTED;
+                    case UNCERTAIN_END -> ReplicaClass.UNCERTAIN_END;
                     case ROLLED_BACK -> ReplicaClass.INCOMPLETE;
                 };
             case LoadedState(long storeIndex, long logBaseIndex, Position end, Position witnessed) ->

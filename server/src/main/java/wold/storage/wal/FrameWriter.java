@@ -67,7 +67,7 @@ public final class FrameWriter {
         FrameHeader header = new FrameHeader(
                 lineage, lastSequence + 1, diskIdentity, installCount, frameBytes, bodyBytes, bodyChecksum);
         header.write(frame);
- frame.put(frameBytes - FrameHeader.BYTES, frame, 0, FrameHeader.BYTES);
+        frame.put(frameBytes - FrameHeader.BYTES, frame, 0, FrameHeader.BYTES);
 
         if (offset > 0 && offset + frameBytes > fileSize) {
             // Without a spare the current segment grows, which is slower but never waits.

@@ -21,8 +21,6 @@ public final class LogSegments {
     private static final int ZERO_FILL_BYTES = 1 << 20;
     private static final int SIZE_DOUBLING_COUNT = 6;
 
-    
-
     private final Disk disk;
     private final StorageSettings settings;
     private final ByteBuffer zeros;

@@ -19,7 +19,12 @@ import wold.storage.wal.LogSegments.Link;
  * @param hasPartialFrame whether part of a further frame exists, which is either torn or damaged
  */
 public record RecoveredLog(
-        List<Link> chain, long firstSequence, FrameHeader lastHeader, long endOffset, long totalBytes, boolean hasPartialFrame) {
+        List<Link> chain,
+        long firstSequence,
+        FrameHeader lastHeader,
+        long endOffset,
+        long totalBytes,
+        boolean hasPartialFrame) {
     private static final int SCAN_BYTES = 1 << 20;
 
     /** Verifies the log from frame {@code firstSequence} on. Only its last frame may be torn; otherwise it throws. */
@@ -63,7 +68,8 @@ public record RecoveredLog(
         // After a process crash the last frame can be readable without being durable.
         lastFile.sync();
         chain.forEach(segments::appendLink);
-        return new RecoveredLog(chain, firstSequence, lastHeader, reader.offset, totalBytes, maxSequence == unreadSequence);
+        return new RecoveredLog(
+                chain, firstSequence, lastHeader, reader.offset, totalBytes, maxSequence == unreadSequence);
     }
 
     /** Passes the body of each frame to {@code consumer}. Several loops may do so at once. */
@@ -101,7 +107,7 @@ public record RecoveredLog(
             for (int index = 0; index + FrameHeader.BYTES <= length; index += Long.BYTES) {
                 FrameHeader header = FrameHeader.read(buffer, index, lineage);
                 if (header != null) {
- maxSequence = Math.max(maxSequence, header.sequence());
+                    maxSequence = Math.max(maxSequence, header.sequence());
                 }
             }
         }

@@ -148,17 +148,17 @@ class OldCopyTest {
     }
 
     @Test
-void replicaWithAnUncertainLogEndIsNotTrustedAtALaterStart() {
-commitAndRollBack(0);
-restoredNode.replaceDisk(restoredNode.disk);
-restoredNode.diskTrust = DiskTrust.UNCERTAIN_END;
-runWithoutPeers();
-restoredNode.diskTrust = DiskTrust.TRUSTED;
-assertNoLeaderAfterRestart();
-}
+    void replicaWithAnUncertainLogEndIsNotTrustedAtALaterStart() {
+        commitAndRollBack(0);
+        restoredNode.replaceDisk(restoredNode.disk);
+        restoredNode.diskTrust = DiskTrust.UNCERTAIN_END;
+        runWithoutPeers();
+        restoredNode.diskTrust = DiskTrust.TRUSTED;
+        assertNoLeaderAfterRestart();
+    }
 
-@Test
-void trustedCurrentDiskServesAfterAnUnfinishedRecovery() {
+    @Test
+    void trustedCurrentDiskServesAfterAnUnfinishedRecovery() {
         assertTrustedCurrentDiskServes(() -> {
             restoredNode.replaceDisk(restoredNode.disk);
             restoredNode.start();
