@@ -45,8 +45,8 @@
         <artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
         <configuration>
           <argLine>${jvm.options}</argLine>
-          <!-- Test classes run in one JVM for every five cores, and at least one. -->
-          <forkCount>0.2C</forkCount>
+          <!-- Test classes run in three JVMs for every ten cores, and at least one. -->
+          <forkCount>0.3C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>

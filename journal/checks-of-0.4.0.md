@@ -52,8 +52,8 @@ Not tried on real processes: power loss, unequal ranges, the order of timestamps
 
 On 58adcd6, the simulator passed 4,000 seeds from 8,000,000, and so did a history of 18,168 requests in which a leader with slow syncs was killed, paused and wiped.
 
-## Fixes without a test of their own
+## Tests of the upgrade fixes on f33c1e6
 
-- L11: only the upgrade step excludes a token of 0.1.0 whose table that release deleted. Its replay still gets a mismatch, and its expected failure remains.
-- H86: the rollback command removes its cause, but no test moves a shard in both histories, or rolls back across a recovery.
+- L11: `UpgradeTest.reportsNoMismatchForATokenWhoseTableLeftNoDefinition` gets the mismatch there.
+- H86: `UpgradeTest.movesShardsToTheSameNodeAgainAfterARollbackAndAReboot` times out there, run without the rollback command, which that release lacks. No test rolls back across a recovery.
 - L70 and H17: their new tests need that command, so they cannot run on f33c1e6. The expected failures that they replace failed there.

@@ -1,0 +1,105 @@
+package wold.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import wold.node.config.NodeConfig;
+import wold.placement.MapReset;
+import wold.raft.recovery.ResetOrder;
+
+/** The keys that may order a recovery, and those that survive it. */
+class RecoveryAuthorizationTest extends RecoveryClusterFixture {
+    @Test
+    void refusesAnOrderWithANullVoter() {
+        var order = Map.of("Shard", 0, "Generation", 1, "SourceId", 1, "Voters", Arrays.asList(1, 2, null));
+
+        assertThatThrownBy(() -> client.callCluster("ResetShards", Map.of("Orders", List.of(order))))
+                .hasMessageStartingWith("ValidationException");
+    }
+
+    @Test
+    void revokesEveryKeyThatTheOperatorDoesNotKeep() throws IOException {
+        String keptId = createAccessKey("WOLD0000000000000001");
+        String revokedId = createAccessKey("WOLD0000000000000002");
+        waitUntil(ClusterStatus::isSettled);
+        cluster.stopNode("c0");
+        client.callCluster("DeleteAccessKey", Map.of("AccessKeyId", revokedId));
+        swapDisks("original", null, "a0", "b0");
+        cluster.startNode("c0");
+        waitForOutage("a0 cannot prove that every commit survives");
+
+        assertThat(runRecovery("--skip-token-wait", "--keep-key=unknown")).isNotZero();
+        assertThat(runRecovery("--skip-token-wait", "--keep-key=" + keptId)).isZero();
+
+        assertThat(client.callCluster("ListAccessKeys", Map.of()).findValuesAsString("AccessKeyId"))
+                .containsExactlyInAnyOrder(keptId, cluster.getClusterFile().accessKeyId());
+        assertThat(hasLoggedFence()).isTrue();
+    }
+
+    @Test
+    void refusesTheOrdersOfAKeyWhoseRevocationIsLostWithTheWitnesses() throws IOException {
+        ClusterFile file = cluster.getClusterFile();
+        String revokedId = "WOLD0000000000000002";
+        String secret = client.callCluster(
+                        "CreateAccessKey", Map.of("AccessKeyId", revokedId, "DataRights", true, "AdminRights", true))
+                .findValuesAsString("SecretAccessKey")
+                .getFirst();
+        waitUntil(ClusterStatus::isSettled);
+        cluster.stopNode("c0");
+        client.callCluster("DeleteAccessKey", Map.of("AccessKeyId", revokedId));
+        for (String name : List.of("a0", "b0")) {
+            cluster.killNode(name);
+            Files.delete(NodeConfig.readFile(cluster.getConfigFile(name)).getWitnessFile());
+        }
+        swapDisks("original", null, "a0", "b0");
+        cluster.startNode("c0");
+        waitForOutage("a0 cannot prove that every commit survives");
+        var recovery = new DisasterRecovery(new ClusterDirectory(directory), client);
+        List<ResetOrder> orders = List.of(recovery.createPlan().orders().getLast());
+        Map<String, Object> signedRequest = recovery.createSignedRequest(orders, MapReset.DEFAULT);
+        var alteredRequest = new HashMap<>(signedRequest);
+        alteredRequest.put("MapReset", MapReset.DEFAULT.withKeptKeyIds(List.of(revokedId)));
+
+        try (var revokedClient = new AdminClient(new ClusterFile(
+                revokedId,
+                secret,
+                file.region(),
+                null,
+                null,
+                List.of(file.nodes().getLast()),
+                List.of()))) {
+            for (Map<String, Object> request : List.of(Map.<String, Object>of("Orders", orders), signedRequest)) {
+                assertThatThrownBy(() -> revokedClient.callCluster("ResetShards", request))
+                        .hasMessageContaining("needs the Signature");
+            }
+        }
+        assertThatThrownBy(() -> client.callCluster("ResetShards", alteredRequest))
+                .hasMessageContaining("needs the Signature");
+        assertThat(runRecovery("--skip-token-wait")).isZero();
+    }
+
+    /** A node whose clock is wrong by over five minutes gives the same error type. */
+    @Test
+    @Timeout(60)
+    void reportsAtOnceThatAStartedNodeRefusesTheSignature() throws IOException {
+        Path file = cluster.getClusterFilePath();
+        Files.writeString(
+                file, Files.readString(file).replace(cluster.getClusterFile().secretAccessKey(), "x".repeat(40)));
+
+        assertThatThrownBy(() -> cluster.startNode("a0")).hasMessageContaining("InvalidSignatureException");
+    }
+
+    private String createAccessKey(String id) {
+        client.callCluster("CreateAccessKey", Map.of("AccessKeyId", id, "DataRights", true, "AdminRights", true));
+        return id;
+    }
+}
