@@ -3,6 +3,7 @@ package wold.catalog;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import wold.item.KeyLayout;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.State;
@@ -29,6 +30,9 @@ public record CatalogChanges(
         if (map.tables().containsKey(definition.name())) {
             // Many clients create their tables at each start, and a delayed creation destroys nothing.
             return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
+        }
+        if (map.nextTableId() > KeyLayout.MAX_TABLE_ID) {
+            return new Outcome(map, MapStatus.LIMIT_EXCEEDED);
         }
         TableDefinition table =
                 stampActivation(map, definition.withState(map.nextTableId(), State.ACTIVE), RestorePoint.NONE);

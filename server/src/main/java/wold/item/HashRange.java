@@ -12,20 +12,20 @@ public record HashRange(long start, long end) {
     /** The range of the metadata group, which owns one table instead. */
     public static final HashRange EMPTY = new HashRange(0, 0);
 
-    /** Returns the keys of a table whose hashes are in this range. */
-    public KeyRange createKeyRange(int tableId) {
-        return new KeyRange(KeyLayout.createHashBound(tableId, start), KeyLayout.createHashBound(tableId, end));
+    /** Returns the keys of a table or index whose hashes are in this range. */
+    public KeyRange createKeyRange(int keySpaceId) {
+        return new KeyRange(KeyLayout.createHashBound(keySpaceId, start), KeyLayout.createHashBound(keySpaceId, end));
     }
 
-    /** Returns whether {@code keys} are of one table, and all their hashes are in this range. */
+    /** Returns whether {@code keys} are of one key space, and all their hashes are in this range. */
     public boolean containsKeys(KeyRange keys) {
-        KeyRange ownKeys = createKeyRange(KeyLayout.getTableId(keys.start()));
+        KeyRange ownKeys = createKeyRange(KeyLayout.getKeySpaceId(keys.start()));
         return ownKeys.contains(keys.start()) && Arrays.compareUnsigned(keys.end(), ownKeys.end()) <= 0;
     }
 
-    /** Returns those of {@code keys}, which are of one table and overlap this range, whose hashes are in it. */
+    /** Returns those of {@code keys}, which are of one key space and overlap this range, whose hashes are in it. */
     public KeyRange intersectKeys(KeyRange keys) {
-        KeyRange ownKeys = createKeyRange(KeyLayout.getTableId(keys.start()));
+        KeyRange ownKeys = createKeyRange(KeyLayout.getKeySpaceId(keys.start()));
         return new KeyRange(
                 Arrays.compareUnsigned(keys.start(), ownKeys.start()) >= 0 ? keys.start() : ownKeys.start(),
                 Arrays.compareUnsigned(keys.end(), ownKeys.end()) <= 0 ? keys.end() : ownKeys.end());

@@ -5,6 +5,9 @@ import java.nio.ByteBuffer;
 /**
  * The prefix of every item key: a four-byte table id, then a four-byte hash of the partition key's value, both
  * big-endian. A shard owns one range of that hash ({@link ShardRanges}), so its keys of a table are consecutive.
+ *
+ * <p>The entries of a local index have their item's prefix, with the index's number in the high four bits of the table id.
+ * These first four bytes identify a <em>key space</em>: the items of a table, or the entries of one index.
  */
 public final class KeyLayout {
     public static final int PREFIX_BYTES = 8;
@@ -14,14 +17,34 @@ public final class KeyLayout {
 
     public static final int FIRST_USER_TABLE_ID = 2;
 
+    public static final int MAX_INDEX_NUMBER = 5;
+
+    private static final int TABLE_ID_BITS = 28;
+
+    public static final int MAX_TABLE_ID = (1 << TABLE_ID_BITS) - 1;
+
     private KeyLayout() {}
 
+    /** Returns the table of an item or of an index entry. */
     public static int getTableId(byte[] key) {
         return getTableId(key, 0);
     }
 
     public static int getTableId(byte[] source, int keyOffset) {
-        return ByteBuffer.wrap(source).getInt(keyOffset);
+        return ByteBuffer.wrap(source).getInt(keyOffset) & MAX_TABLE_ID;
+    }
+
+    public static int getKeySpaceId(byte[] key) {
+        return ByteBuffer.wrap(key).getInt(0);
+    }
+
+    /** The items of a table have {@code indexNumber} 0. */
+    public static int getKeySpaceId(int tableId, int indexNumber) {
+        return indexNumber << TABLE_ID_BITS | tableId;
+    }
+
+    public static boolean isIndexEntry(byte[] key) {
+        return getKeySpaceId(key) > MAX_TABLE_ID;
     }
 
     /** Returns the table id and partition hash, which nearly always identify a partition. */
@@ -30,17 +53,17 @@ public final class KeyLayout {
     }
 
     /**
-     * Returns the bound below every key of the table in part {@code partIndex} of {@code partCount} equal hash ranges.
-     * For {@code partIndex == partCount} it is the bound above the table's last key.
+     * Returns the bound below every key of the key space in part {@code partIndex} of {@code partCount} equal hash ranges.
+     * For {@code partIndex == partCount} it is the bound above its last key.
      */
-    public static byte[] createBound(int tableId, int partIndex, int partCount) {
-        return createHashBound(tableId, getPartStart(partIndex, partCount));
+    public static byte[] createBound(int keySpaceId, int partIndex, int partCount) {
+        return createHashBound(keySpaceId, getPartStart(partIndex, partCount));
     }
 
-    /** Returns the bound below every key of the table whose hash is at least {@code firstHash}. */
-    public static byte[] createHashBound(int tableId, long firstHash) {
+    /** Returns the bound below every key of the key space whose hash is at least {@code firstHash}. */
+    public static byte[] createHashBound(int keySpaceId, long firstHash) {
         return ByteBuffer.allocate(PREFIX_BYTES)
-                .putLong(((long) tableId << Integer.SIZE) + firstHash)
+                .putLong(((long) keySpaceId << Integer.SIZE) + firstHash)
                 .array();
     }
 

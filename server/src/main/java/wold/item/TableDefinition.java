@@ -1,6 +1,7 @@
 package wold.item;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public record TableDefinition(
         String name,
         KeyAttribute partitionKey,
         @Nullable KeyAttribute sortKey,
+        List<IndexDefinition> indexes,
         long creationMillis,
         boolean deletionProtected,
         @Nullable String timeToLiveAttribute,
@@ -39,6 +41,7 @@ public record TableDefinition(
                 name,
                 partitionKey,
                 sortKey,
+                List.of(),
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
@@ -59,6 +62,7 @@ public record TableDefinition(
                 newName,
                 partitionKey,
                 sortKey,
+                indexes,
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
@@ -74,6 +78,7 @@ public record TableDefinition(
                 name,
                 partitionKey,
                 sortKey,
+                indexes,
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
@@ -89,6 +94,7 @@ public record TableDefinition(
                 name,
                 partitionKey,
                 sortKey,
+                indexes,
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
@@ -96,6 +102,27 @@ public record TableDefinition(
                 conflictMode,
                 history,
                 newOptions);
+    }
+
+    public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
+        return new TableDefinition(
+                id,
+                name,
+                partitionKey,
+                sortKey,
+                newIndexes,
+                creationMillis,
+                deletionProtected,
+                timeToLiveAttribute,
+                state,
+                conflictMode,
+                history,
+                options);
+    }
+
+    /** Returns the partition key, and the sort key if there is one. */
+    public List<KeyAttribute> listKeys() {
+        return sortKey == null ? List.of(partitionKey) : List.of(partitionKey, sortKey);
     }
 
     public boolean isActive() {
@@ -123,6 +150,7 @@ public record TableDefinition(
                 name,
                 partitionKey,
                 sortKey,
+                indexes,
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
@@ -140,6 +168,7 @@ public record TableDefinition(
                 name,
                 partitionKey,
                 sortKey,
+                indexes,
                 creationMillis,
                 isProtected,
                 newTimeToLiveAttribute,

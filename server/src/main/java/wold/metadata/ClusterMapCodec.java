@@ -17,6 +17,7 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
 import wold.item.ConflictMode;
+import wold.item.IndexDefinition;
 import wold.item.RestorePoint;
 import wold.item.ShardRanges;
 import wold.item.TableDefinition;
@@ -288,6 +289,7 @@ public final class ClusterMapCodec {
         if (table.sortKey() != null) {
             writeKeyAttribute(writer, table.sortKey());
         }
+        writeList(writer, table.indexes(), (target, index) -> index.writeTo(target));
         writer.writeVarint(table.creationMillis()).writeBoolean(table.deletionProtected());
         writer.writeBoolean(table.timeToLiveAttribute() != null);
         if (table.timeToLiveAttribute() != null) {
@@ -354,6 +356,7 @@ public final class ClusterMapCodec {
         String name = readString(reader);
         KeyAttribute partitionKey = readKeyAttribute(reader);
         KeyAttribute sortKey = reader.readBoolean() ? readKeyAttribute(reader) : null;
+        List<IndexDefinition> indexes = formatVersion < 4 ? List.of() : readList(reader, IndexDefinition::readFrom);
         long creationMillis = reader.readVarlong();
         boolean deletionProtected = reader.readBoolean();
         String timeToLiveAttribute = reader.readBoolean() ? readString(reader) : null;
@@ -363,6 +366,7 @@ public final class ClusterMapCodec {
                 name,
                 partitionKey,
                 sortKey,
+                indexes,
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,

@@ -5,7 +5,7 @@ import wold.item.KeyLayout;
 import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
 
-/** The division of a range within one table among shards. Part 0 contains the start of the range. */
+/** The division of a range within one table or index among shards. Part 0 contains the start of the range. */
 public record RangeShards(KeyRange range, ShardRanges table) {
     public int getShard(int partIndex) {
         return table.getShardOfRangeIndex(getFirstRangeIndex() + partIndex);
@@ -27,7 +27,7 @@ public record RangeShards(KeyRange range, ShardRanges table) {
     }
 
     private KeyRange getShardKeys(int partIndex) {
-        return table.getRange(getShard(partIndex)).createKeyRange(KeyLayout.getTableId(range.start()));
+        return table.getRange(getShard(partIndex)).createKeyRange(KeyLayout.getKeySpaceId(range.start()));
     }
 
     private int getFirstRangeIndex() {
