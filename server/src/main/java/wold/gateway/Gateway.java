@@ -75,7 +75,7 @@ public final class Gateway {
 
     /** Sends the finished responses. Call it at the end of every loop iteration. */
     public void flush() {
-        measurer.runIteration();
+        measurer.runIteration(admission.getInFlightCount());
         server.flush();
     }
 

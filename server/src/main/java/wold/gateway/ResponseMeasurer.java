@@ -14,7 +14,9 @@ import wold.time.Clock;
 final class ResponseMeasurer {
     private static final long MAX_ITERATION_NANOS = MILLISECONDS.toNanos(10);
 
-    private final Clock clock;
+    private static final long YIELDING_ITERATION_NANOS = MILLISECONDS.toNanos(1);
+
+private final Clock clock;
     private final AdmissionPolicy policy;
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
     private boolean hasStartedFirstTask;
@@ -39,8 +41,10 @@ final class ResponseMeasurer {
         return !tasks.isEmpty();
     }
 
-    void runIteration() {
-        long endWorkNanos = workNanos + MAX_ITERATION_NANOS;
+    /** Takes a small part of the iteration if many of the {@code inFlightCount} requests are not waiting here. */
+void runIteration(int inFlightCount) {
+boolean isYielding = inFlightCount - tasks.size() >= AdmissionPolicy.MIN_IN_FLIGHT_COUNT;
+long endWorkNanos = workNanos + (isYielding ? YIELDING_ITERATION_NANOS : MAX_ITERATION_NANOS);
         while (hasTasks() && workNanos < endWorkNanos) {
             Task task = tasks.getFirst();
             Refusal refusal = task.isRefusable() && !hasStartedFirstTask

@@ -227,6 +227,11 @@ public final class AdmissionPolicy {
         return refuseIf(loadingBytes >= MAX_LOADING_OUTCOME_BYTES, Refusal.READ_MEMORY);
     }
 
+    /** Checks a request that has waited in the {@link BackgroundQueue} until its deadline. It is refused before any write is. */
+    @Nullable Refusal checkBackgroundRequest(long delayNanos) {
+        return refuseIf(delayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2, Refusal.LARGE_PAGE);
+    }
+
     /** Checks a scan of several shards whose page a write has invalidated. */
     public @Nullable Refusal checkScanRetry(long remainingMillis) {
         return refuseIf(remainingMillis <= 0, Refusal.SCAN_TIMEOUT);

@@ -23,7 +23,8 @@ public final class LoadControl {
     private final long maxWaitNanos;
     private final LagMeter lagMeter = new LagMeter();
     private final AdmissionQueue queue;
-    private final NodeLevels levels;
+    private final BackgroundQueue backgroundQueue;
+private final NodeLevels levels;
     private final AdmissionPolicy policy;
 
     /** The gateway loops that have received the level in this interval. */
@@ -41,6 +42,7 @@ public final class LoadControl {
         this.maxWaitNanos = maxWaitNanos;
         policy = new AdmissionPolicy(context, levels);
         queue = new AdmissionQueue(context.clock(), policy, maxWaitNanos);
+backgroundQueue = new BackgroundQueue(context.clock(), policy);
         intervalStartNanos = context.clock().getNanos();
     }
 
@@ -48,7 +50,14 @@ public final class LoadControl {
         return queue;
     }
 
-    public AdmissionPolicy getPolicy() {
+    public BackgroundQueue getBackgroundQueue() { return backgroundQueue; }
+
+/** Runs on every tick. {@code appliedByteCount} is the size of all entries that the loop has applied. */
+public void runBackgroundTasks(long appliedByteCount) {
+backgroundQueue.tick(appliedByteCount, lagMeter.getMeanNanos() + queue.getDelayNanos());
+}
+
+public AdmissionPolicy getPolicy() {
         return policy;
     }
 

@@ -30,7 +30,10 @@ public final class ClusterClock {
     /** The first time that this process got from a synchronized source, or that of its last large advance. */
     private final AtomicLong synchronizationMillis = new AtomicLong(Long.MIN_VALUE);
 
-    public ClusterClock(Clock clock) {
+    /** The earliest synchronized time of any process that this one has heard of, directly or not. */
+private final AtomicLong startMillis = new AtomicLong(Long.MAX_VALUE);
+
+public ClusterClock(Clock clock) {
         this.clock = clock;
         offsetMillis = new AtomicLong(-clock.getNanos() / 1_000_000);
         timestampClock = new TimestampClock(clock.getNanos());
@@ -54,7 +57,12 @@ public final class ClusterClock {
         return clock.getNanos() / 1_000_000 + offsetMillis.get();
     }
 
-    /** Returns cluster time minus monotonic time. It never decreases. */
+    /** Returns the time since the cluster was founded or all of its nodes restarted, or 0 until the clock is synchronized. */
+public long getClusterUptimeMillis() {
+return isSynchronized ? Math.max(0, getMillis() - startMillis.get()) : 0;
+}
+
+/** Returns cluster time minus monotonic time. It never decreases. */
     public long getOffsetMillis() {
         return offsetMillis.get();
     }
@@ -85,6 +93,7 @@ public final class ClusterClock {
     public void advanceTo(long millis, boolean isSourceSynchronized) {
         if (isSourceSynchronized && (!isSynchronized || millis > getMillis() + MAX_CONTINUOUS_ADVANCE_MILLIS)) {
             synchronizationMillis.accumulateAndGet(millis, Math::max);
+startMillis.accumulateAndGet(millis, Math::min);
         }
         offsetMillis.accumulateAndGet(millis - clock.getNanos() / 1_000_000 - 1, Math::max);
         if (isSourceSynchronized && !isSynchronized) {
@@ -95,15 +104,17 @@ public final class ClusterClock {
     public void writeTime(ByteWriter writer) {
         // The flag is read first, so that it never accompanies a time from before the synchronization.
         writer.writeBoolean(isSynchronized).writeVarint(getMillis());
-        writer.writeVarint(timestampClock.getTimestamp(clock.getNanos()));
+        writer.writeVarint(timestampClock.getTimestamp(clock.getNanos())).writeVarint(startMillis.get());
     }
 
     /** Reads a peer's {@link #writeTime}, advances to it, and returns it. */
     public long mergeTime(ByteReader reader) {
         boolean isPeerSynchronized = reader.readBoolean();
         long peerMillis = reader.readVarlong();
-        advanceTo(peerMillis, isPeerSynchronized);
-        timestampClock.advanceTo(reader.readVarlong(), clock.getNanos());
+        long peerTimestamp = reader.readVarlong();
+startMillis.accumulateAndGet(reader.readVarlong(), Math::min);
+advanceTo(peerMillis, isPeerSynchronized);
+timestampClock.advanceTo(peerTimestamp, clock.getNanos());
         hasPeerTime = true;
         return peerMillis;
     }

@@ -23,13 +23,20 @@ class ResponseMeasurerTest {
     @Test
     void boundsTimeOfIteration() {
         queueBody(150, true);
-        measurer.runIteration();
+        measurer.runIteration(1);
 
         assertThat(generatedChunkCount).isEqualTo(10);
         assertThat(refusals).isEmpty();
     }
 
-    @Test
+    @Test void yieldsToOtherRequests() {
+queueBody(150, true);
+measurer.runIteration(1 + AdmissionPolicy.MIN_IN_FLIGHT_COUNT);
+// The iterator generates one chunk ahead.
+        assertThat(generatedChunkCount).isEqualTo(2);
+}
+
+@Test
     void refusesOnlyReadsBehindBacklog() {
         queueBody(300, true);
         queueBody(300, true);
@@ -63,7 +70,7 @@ class ResponseMeasurerTest {
 
     private void runTasks() {
         while (measurer.hasTasks()) {
-            measurer.runIteration();
+            measurer.runIteration(1);
         }
     }
 }

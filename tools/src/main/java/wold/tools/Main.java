@@ -1,5 +1,6 @@
 package wold.tools;
 
+import java.util.List;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,8 +35,9 @@ import wold.tools.command.TransactionCommand;
             "  simulate     Run the deterministic simulator.",
             "  check        Check the guarantees on a local cluster under faults.",
             "  release      Build the release archive."
-        },
-        subcommands = {
+        })
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
@@ -50,16 +52,24 @@ import wold.tools.command.TransactionCommand;
             TransactionCommand.class,
             KeyCommand.class,
             CertificateCommand.class
-        })
-public final class Main {
-    private Main() {}
+        );
+
+private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Reflection on the other commands would delay a node's start.
+List<Class<?>> namedCommands = COMMANDS.stream().filter(type -> arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0])).toList();
+System.exit(createCommandLine(namedCommands.isEmpty() ? COMMANDS : namedCommands).execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
-        CommandLine commandLine = new CommandLine(new Main())
+        return createCommandLine(COMMANDS);
+}
+
+private static CommandLine createCommandLine(List<Class<?>> commands) {
+var commandLine = new CommandLine(new Main());
+commands.forEach(commandLine::addSubcommand);
+commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setPosixClusteredShortOptionsAllowed(false)

@@ -15,12 +15,12 @@ import wold.runtime.LoopStorage;
 import wold.transaction.support.TransactionStatistics;
 import wold.transport.TransportCounters;
 
-/** The state of a node's process at one moment. {@code certificate} is null without TLS. */
+/** The state of a node's process at one moment. {@code startupPhase} is null once the start has ended, and {@code certificate} without TLS. */
 public record ProcessStatus(
         String clusterId,
         NodeStatus status,
         List<GatewayStatistics> gateways,
-        boolean starting,
+        @Nullable String startupPhase,
         boolean warmingUp,
         boolean draining,
         boolean refusedAsRemoved,
@@ -79,7 +79,7 @@ public record ProcessStatus(
         if (!status.canServeClients()) {
             return describeWaitingReplicas();
         }
-        return starting ? "catching up after its start" : null;
+        return startupPhase;
     }
 
     /** Like {@link #findUnreadyReason}, but an operator also sees a leader change. */

@@ -1,5 +1,10 @@
 package wold.node.process;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import wold.time.ClusterClock;
+import wold.node.warmup.WarmUpPause;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -23,13 +28,22 @@ final class Startup {
 
     private static final long CONTACT_TIMEOUT_NANOS = SECONDS.toNanos(5);
     private static final long CATCH_UP_TIMEOUT_NANOS = SECONDS.toNanos(30);
-    private static final long WARM_UP_TIMEOUT_NANOS = SECONDS.toNanos(60);
+    private static final long WARM_UP_TIMEOUT_NANOS = SECONDS.toNanos(120);
     /** More entries than this in {@link #SETTLE_NANOS} mean that other nodes serve over 1,000 transactions/s. */
     private static final long BUSY_ENTRY_COUNT = 5000;
 
-    private final Node node;
+    /** A backlog of this many replayed entries takes uncompiled code about 0.2 s. */
+private static final long MAX_RECOVERY_BACKLOG = 20_000;
+private static final long RECOVERY_TIMEOUT_NANOS = SECONDS.toNanos(10);
+/** Nodes that started this much earlier have not warmed up either. */
+private static final long MAX_START_SKEW_MILLIS = 10_000;
+
+private final Node node;
     private final List<ServerLoop> loops;
-    private volatile boolean isAdmittingClients;
+    private final CompletableFuture<Void> recovery = new CompletableFuture<>();
+private volatile boolean isAdmittingClients;
+/** Whether the node is ready before the end of its warm-up, because no other node would serve better. */
+private volatile boolean isServingEarly;
     private volatile boolean isWarmingUp;
     private volatile boolean isInLastWarmUpPhase;
 
@@ -39,9 +53,11 @@ final class Startup {
         loops.forEach(loop -> loop.gateway.setCatchUpCheck(() -> !isAdmittingClients));
     }
 
-    boolean isAdmittingClients() {
-        return isAdmittingClients;
-    }
+/** Returns null once the node can take both clients and leaders. */
+@Nullable String findUnreadyReason() {
+if (isAdmittingClients && (isServingEarly || !isWarmingUp)) { return null; }
+return isWarmingUp ? "catching up and warming up after its start" : "catching up after its start";
+}
 
     boolean isWarmingUp() {
         return isWarmingUp;
@@ -49,15 +65,30 @@ final class Startup {
 
     /** Called before the loops start, so that the compiler's first profiles include the leader's branches. */
     void startWarmUp(int replicaCount) {
-        isWarmingUp = true;
-        loops.forEach(
-                loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(true)));
-        WarmUp.startWarmUp(replicaCount, this::getServingLagNanos, () -> isInLastWarmUpPhase = true, () -> {
-            loops.forEach(
-                    loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(false)));
-            isWarmingUp = false;
-        });
-    }
+isWarmingUp = true;
+setReadyToLead(false);
+var pause = new WarmUpPause(this::getServingLagNanos, this::isServingWriteLoad, LockSupport::parkNanos);
+Runnable beforeStep = () -> { recovery.join(); pause.yieldToWrites(); };
+WarmUp.startWarmUp(replicaCount, beforeStep, () -> isInLastWarmUpPhase = true, () -> {
+setReadyToLead(true);
+isWarmingUp = false;
+});
+}
+
+/**
+ * After a restart of all nodes under load, blocks until the replayed entries are applied. The client port stays closed
+ * meanwhile, because refusing every client's retries would take most of the loops' time (journal/restart.md).
+ */
+void waitForRecovery() {
+long startNanos = System.nanoTime();
+Map<Integer, Long> replayedIndexByShard = listReplicas().stream().collect(Collectors.toMap(ReplicaStatus::shard, ReplicaStatus::lastIndex));
+while (isClusterCold() && System.nanoTime() - startNanos < (getClusterClock().hasReference() ? RECOVERY_TIMEOUT_NANOS : CONTACT_TIMEOUT_NANOS)) {
+long backlog = listReplicas().stream().mapToLong(replica -> Math.max(0, replayedIndexByShard.getOrDefault(replica.shard(), 0L) - replica.appliedIndex())).sum();
+if (backlog <= MAX_RECOVERY_BACKLOG) { break; }
+LockSupport.parkNanos(5 * POLL_INTERVAL_NANOS);
+}
+recovery.complete(null);
+}
 
     /**
      * Blocks while the node has a backlog, and in a busy cluster also until the last phase of its warm-up. Clients come
@@ -72,30 +103,32 @@ final class Startup {
         while (entryCount > 0 && !knowsMostLeaders() && System.nanoTime() - startNanos < CONTACT_TIMEOUT_NANOS) {
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
         }
-        waitForCatchUp(System.nanoTime(), entryCount);
-        while (isWarmingUp
-                && !isInLastWarmUpPhase
-                && !hasLeaders()
-                && System.nanoTime() - startNanos < WARM_UP_TIMEOUT_NANOS) {
+waitForCatchUp(System.nanoTime(), entryCount, isJoining);
+boolean wasBusy = isJoining;
+while (isWarmingUp && !isInLastWarmUpPhase && !isNeeded(isJoining) && System.nanoTime() - startNanos < WARM_UP_TIMEOUT_NANOS) {
             long previousEntryCount = entryCount;
             entryCount = countEntries();
-            if (!isJoining && entryCount - previousEntryCount < BUSY_ENTRY_COUNT) {
-                break;
-            }
+// A pause of a cluster that was busy must not bring clients to uncompiled code.
+wasBusy |= entryCount - previousEntryCount >= BUSY_ENTRY_COUNT;
+if (!wasBusy) { break; }
             LockSupport.parkNanos(SETTLE_NANOS);
         }
-        isAdmittingClients = true;
+        isServingEarly = !isInLastWarmUpPhase;
+isAdmittingClients = true;
         LOG.info("admitting clients");
+// In a cold cluster, clients compile a leader's code sooner than the warm-up does.
+while (isWarmingUp && isClusterCold() && !node.hasLeaders()) { LockSupport.parkNanos(5 * POLL_INTERVAL_NANOS); }
+if (isClusterCold()) { setReadyToLead(true); }
     }
 
     /** Does not wait if no other node would serve the clients, as after a restart of all nodes. Their retries cause lag too. */
-    private void waitForCatchUp(long startNanos, long initialEntryCount) {
+    private void waitForCatchUp(long startNanos, long initialEntryCount, boolean isJoining) {
         long laggingNanos = startNanos;
         long sampleNanos = System.nanoTime();
         long entryCount = initialEntryCount;
         while (System.nanoTime() - startNanos < CATCH_UP_TIMEOUT_NANOS
                 && System.nanoTime() - laggingNanos < SETTLE_NANOS
-                && !hasLeaders()) {
+                && !isNeeded(isJoining)) {
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
             if (isLagging()) {
                 laggingNanos = System.nanoTime();
@@ -112,7 +145,7 @@ final class Startup {
     }
 
     private long getServingLagNanos() {
-        return isAdmittingClients && !isInLastWarmUpPhase
+        return isServingEarly
                 ? loops.stream()
                         .mapToLong(loop -> loop.components.getLoadControl().getMeanLagNanos())
                         .max()
@@ -120,12 +153,25 @@ final class Startup {
                 : 0;
     }
 
-    private boolean hasLeaders() {
-        return loops.stream()
-                .anyMatch(loop -> loop.submitQuery(loop.components.getRaft()::getLeaderCount)
-                                .join()
-                        > 0);
-    }
+private boolean isServingWriteLoad() {
+return isServingEarly && loops.stream().anyMatch(loop -> loop.components.getLoadControl().getBackgroundQueue().hasWriteLoad());
+}
+
+/** Returns whether the other nodes would serve clients no better. The metadata group does not count, since it moves at once. */
+private boolean isNeeded(boolean isJoining) {
+return node.hasLeaders() || (!isJoining && getClusterClock().isSynchronized() && isClusterCold());
+}
+
+/** Returns true unless some node is known to have started well before this one. */
+private boolean isClusterCold() {
+return getClusterClock().getClusterUptimeMillis() < node.getUptimeMillis() + MAX_START_SKEW_MILLIS;
+}
+
+private ClusterClock getClusterClock() { return node.getTransport().getClusterClock(); }
+
+private void setReadyToLead(boolean isReady) {
+loops.forEach(loop -> loop.thread.execute(() -> loop.components.getRaft().setWarmingUp(!isReady)));
+}
 
     private boolean isLagging() {
         return loops.stream()

@@ -1,5 +1,10 @@
 package wold.node.tls;
 
+import java.security.PrivateKey;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.spec.InvalidKeySpecException;
+import java.security.spec.PKCS8EncodedKeySpec;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayInputStream;
@@ -22,7 +27,9 @@ record PemFile(String configKey, Path path, String text) {
     /** {@link CertificateFactory} alone rejects a file that also holds the private key. */
     private static final Pattern CERTIFICATE_BLOCK = Pattern.compile("-----BEGIN CERTIFICATE-----([^-]*)");
 
-    static PemFile readFile(String configKey, Path path) {
+    private static final Pattern KEY_BLOCK = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)");
+
+static PemFile readFile(String configKey, Path path) {
         try {
             return new PemFile(configKey, path, Files.readString(path, ISO_8859_1));
         } catch (IOException exception) {
@@ -30,9 +37,12 @@ record PemFile(String configKey, Path path, String text) {
         }
     }
 
-    InputStream openStream() {
-        return new ByteArrayInputStream(text.getBytes(ISO_8859_1));
-    }
+/** {@code algorithm} is that of the certificate. Netty's parser would take half a second to load Bouncy Castle. */
+PrivateKey parsePrivateKey(String algorithm) throws GeneralSecurityException {
+Matcher block = KEY_BLOCK.matcher(text);
+if (!block.find()) { throw new InvalidKeySpecException("the file has no BEGIN PRIVATE KEY line"); }
+return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
+}
 
     /** Returns at least one certificate, or throws {@link StartupException}. */
     X509Certificate[] parseCertificates() {

@@ -1,5 +1,6 @@
 package wold.node.tls;
 
+import java.security.PrivateKey;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -38,25 +39,27 @@ record TlsContexts(SslContext api, SslContext peerClient, SslContext peerServer,
     static TlsContexts createVerified(PemFile certificate, PemFile key, PemFile ca, Member self) {
         Instant expiry = verifyChain(certificate, ca);
         var trustManager = new PeerTrustManager(createTrustManager(ca));
-        CertificateNames names = CertificateNames.readFrom(certificate.parseCertificates()[0]);
+        X509Certificate[] chain = certificate.parseCertificates();
+CertificateNames names = CertificateNames.readFrom(chain[0]);
         if (names.excludesNodeId(self.id())) {
             throw new StartupException(
                     certificate + " has names=" + names.names() + ", and was not issued for id=" + self.id());
         }
         TlsContexts contexts;
         try {
-            contexts = new TlsContexts(
-                    buildApiContext(SslContextBuilder.forServer(certificate.openStream(), key.openStream())),
+            PrivateKey privateKey = key.parsePrivateKey(chain[0].getPublicKey().getAlgorithm());
+contexts = new TlsContexts(
+                    buildApiContext(SslContextBuilder.forServer(privateKey, chain)),
                     buildPeerContext(
-                            SslContextBuilder.forClient().keyManager(certificate.openStream(), key.openStream()),
+                            SslContextBuilder.forClient().keyManager(privateKey, chain),
                             trustManager),
                     buildPeerContext(
-                            SslContextBuilder.forServer(certificate.openStream(), key.openStream())
+                            SslContextBuilder.forServer(privateKey, chain)
                                     .clientAuth(ClientAuth.REQUIRE),
                             trustManager),
                     expiry,
                     names.hasNodeIds());
-        } catch (SSLException | IllegalArgumentException exception) {
+        } catch (SSLException | GeneralSecurityException | IllegalArgumentException exception) {
             throw createKeyError(certificate, key, exception);
         }
         for (String address :

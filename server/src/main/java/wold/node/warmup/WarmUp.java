@@ -69,16 +69,15 @@ public final class WarmUp {
     /**
      * Starts a thread that warms up and then calls {@code onFinished}, after a failure too.
      *
-     * @param servingLagNanos the lag of the slowest loop while the node serves ahead of its warm-up, and otherwise 0
+     * @param beforeStep may block
      * @param onLastPhase called when only the wait for the compiler remains, which then covers the code that real
      *     clients start to run
      */
     public static void startWarmUp(
-            int replicaCount, LongSupplier servingLagNanos, Runnable onLastPhase, Runnable onFinished) {
+            int replicaCount, Runnable beforeStep, Runnable onLastPhase, Runnable onFinished) {
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
             Libc.lowerThreadPriority(NICENESS);
-            var pause = new WarmUpPause(servingLagNanos, LockSupport::parkNanos);
-            runScenario(replicaCount, pause::waitWhileLagging, scenario -> {
+            runScenario(replicaCount, beforeStep, scenario -> {
                 for (int pass = 0; pass < PASS_COUNT; pass++) {
                     for (ShadowScenario.Fault fault : ShadowScenario.Fault.values()) {
                         scenario.runRound(fault);

@@ -1,5 +1,6 @@
 package wold.node.warmup;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,25 +11,32 @@ import java.util.function.LongSupplier;
  * Suspends the warm-up while a node that must serve without it lags, as after a restart of all nodes. The cores and the
  * compiler's queue then go to the code that clients need (journal/restart.md).
  */
-final class WarmUpPause {
+public final class WarmUpPause {
     static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(5);
     /** The warm-up resumes after this long without lag. */
     static final long RESUME_DELAY_NANOS = SECONDS.toNanos(1);
     /** Lag that lasts longer is not due to uncompiled code. */
     static final long MAX_TOTAL_PAUSE_NANOS = SECONDS.toNanos(20);
 
-    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    /** A step takes about 1 ms. Steps discard compiled code that clients need, so they are spread out under load. */
+static final long STEP_PAUSE_NANOS = MILLISECONDS.toNanos(4);
+
+private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
     private final LongSupplier lagNanos;
-    private final LongConsumer sleepNanos;
+    private final BooleanSupplier hasWriteLoad;
+private final LongConsumer sleepNanos;
     private long totalPauseNanos;
 
-    WarmUpPause(LongSupplier lagNanos, LongConsumer sleepNanos) {
+    /** Unless the node serves ahead of its warm-up, {@code lagNanos} is 0 and {@code hasWriteLoad} is false. */
+public WarmUpPause(LongSupplier lagNanos, BooleanSupplier hasWriteLoad, LongConsumer sleepNanos) {
+this.hasWriteLoad = hasWriteLoad;
         this.lagNanos = lagNanos;
         this.sleepNanos = sleepNanos;
     }
 
-    void waitWhileLagging() {
+    public void yieldToWrites() {
+if (hasWriteLoad.getAsBoolean()) { sleepNanos.accept(STEP_PAUSE_NANOS); }
         long resumeNanos = 0;
         while (totalPauseNanos < MAX_TOTAL_PAUSE_NANOS) {
             if (lagNanos.getAsLong() > MAX_LAG_NANOS) {

@@ -36,7 +36,13 @@ public final class Election {
     /** The stagger intervals by which a voter that is not starved precedes a starved one. */
     private static final int LOW_PRIORITY_STAGGER_COUNT = 2;
 
-    private final RaftLoop loop;
+    /**
+ * After a restart of all nodes, a new JVM leaves the first election to its preferred voters for this many heartbeat
+ * intervals. Their starts differ by seconds, and cold leaders are slow to move (journal/restart.md).
+ */
+private static final int START_SKEW_HEARTBEATS = 5;
+
+private final RaftLoop loop;
     private final RaftGroup group;
     private @Nullable Map<Integer, Ballot> preVotes;
     private @Nullable Map<Integer, Ballot> votes;
@@ -91,7 +97,10 @@ public final class Election {
             }
         }
         campaignNanos = loop.nowNanos + precedingCount * getStaggerNanos();
-        // Every loop is slow while it starts, so its lag does not cancel a first election.
+        if (lostLeaderId == NO_NODE && loop.isWarmingUp && group.getConfiguration().voters().stream().anyMatch(this::isPreferred)) {
+campaignNanos += Math.max(0, START_SKEW_HEARTBEATS * loop.settings.heartbeatNanos() - loop.nowNanos);
+}
+// Every loop is slow while it starts, so its lag does not cancel a first election.
         boolean isStarved = lostLeaderId != NO_NODE && loop.isStarved();
         lowPriorityUntilNanos = isStarved ? campaignNanos + LOW_PRIORITY_STAGGER_COUNT * getStaggerNanos() : 0;
         group.requestTicks();

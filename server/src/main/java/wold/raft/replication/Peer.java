@@ -147,7 +147,7 @@ public final class Peer {
 
     /** Sends this tick's share of old entries. */
     public void sendBacklog() {
-        credit.refillCredit(loop.nowNanos, loop.settings.catchUpWindowBytes());
+        credit.refillCredit(loop.nowNanos, loop.settings.catchUpWindowBytes(), loop.maxCatchUpBytesPerSecond);
         sendLogBacklog();
     }
 

@@ -10,10 +10,10 @@ final class SendCredit {
     private long creditBytes;
     private long refillNanos;
 
-    void refillCredit(long nowNanos, int windowBytes) {
+    void refillCredit(long nowNanos, int windowBytes, long maxBytesPerSecond) {
         long elapsedNanos = Math.min(nowNanos - refillNanos, MAX_BURST_NANOS);
         refillNanos = nowNanos;
-        long tickBytes = Math.ceilDiv(windowBytes * elapsedNanos, WINDOW_RELEASE_NANOS);
+        long tickBytes = Math.min(Math.ceilDiv(windowBytes * elapsedNanos, WINDOW_RELEASE_NANOS), (long) (elapsedNanos / 1e9 * maxBytesPerSecond));
         creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
     }
 

@@ -27,7 +27,7 @@ public final class SnapshotScheduler {
 
     /** Sends this tick's share. Called after the peers have sent their logs, which are discarded if they wait too long. */
     public void sendChunks() {
-        credit.refillCredit(loop.nowNanos, loop.settings.catchUpWindowBytes());
+        credit.refillCredit(loop.nowNanos, loop.settings.catchUpWindowBytes(), loop.maxCatchUpBytesPerSecond);
         int uncheckedCount = waitingMembers.size();
         while (uncheckedCount-- > 0
                 && !waitingMembers.isEmpty()

@@ -1,5 +1,6 @@
 package wold.transaction.backup;
 
+import wold.load.BackgroundQueue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,10 @@ public final class SnapshotHost implements MessageHandler {
     /** The message types from this one to the last of {@code wold.transaction} belong to this class. */
     public static final int FIRST_MESSAGE_TYPE = SnapshotTransport.REQUEST_TYPE;
 
-    /** A replica of this loop. */
+    /** A quarter of the timeout of the request. */
+private static final int MAX_PAGE_WAIT_MILLIS = 500;
+
+/** A replica of this loop. */
     public interface LocalReplica {
         ShardState getState();
 
@@ -34,10 +38,12 @@ public final class SnapshotHost implements MessageHandler {
     private final SnapshotTransport transport;
     private final SnapshotClient client;
     private final CutBarrier cutBarrier;
+private final BackgroundQueue backgroundQueue;
     private final IntFunction<@Nullable LocalReplica> findReplica;
 
     public SnapshotHost(LoopServices services, Outbox outbox, IntFunction<@Nullable LocalReplica> findReplica) {
         this.findReplica = findReplica;
+backgroundQueue = services.loadControl.getBackgroundQueue();
         transport = new SnapshotTransport(services, outbox);
         client = new SnapshotClient(services, transport);
         cutBarrier = new CutBarrier(services, transport);
@@ -74,12 +80,20 @@ public final class SnapshotHost implements MessageHandler {
             return;
         }
         switch (request) {
-            case SnapshotRequest.Read read -> new PageRead(replica.getState(), read, sendReply).scanItems();
+            case SnapshotRequest.Read read -> readPage(replica.getState(), read, sendReply);
             case SnapshotRequest.LeaderRequest leaderRequest -> handleLeaderRequest(replica, leaderRequest, sendReply);
         }
     }
 
-    private static void handleLeaderRequest(
+    private void readPage(ShardState state, SnapshotRequest.Read read, Consumer<SnapshotResult> sendReply) {
+var pageRead = new PageRead(state, read, result -> {
+if (result instanceof SnapshotResult.Page page) { page.items().forEach(item -> backgroundQueue.chargeBytes(item.length)); }
+sendReply.accept(result);
+});
+backgroundQueue.submitTask(MAX_PAGE_WAIT_MILLIS, pageRead::scanItems);
+}
+
+private static void handleLeaderRequest(
             LocalReplica replica, SnapshotRequest.LeaderRequest request, Consumer<SnapshotResult> sendReply) {
         ShardLeader leader = replica.getLeader();
         if (leader == null) {

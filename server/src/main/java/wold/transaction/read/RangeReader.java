@@ -148,7 +148,9 @@ final class RangeReader {
             if (!leader.isServing()) {
                 return;
             }
-            boolean isStoreExhausted = rows.size() < maxRows && ShardReader.sumValueBytes(rows) < scanBytes;
+            int valueBytes = ShardReader.sumValueBytes(rows);
+if (scanBytes > SMALL_SCAN_BYTES) { services.loadControl.getBackgroundQueue().chargeBytes(valueBytes); }
+boolean isStoreExhausted = rows.size() < maxRows && valueBytes < scanBytes;
             var contents = new PageContents(selection, rows, isStoreExhausted, writes, pendingRows);
             if (leader.isTableDropped(selection.range().start())) {
                 evaluateRead(read, selection);
@@ -167,7 +169,8 @@ final class RangeReader {
         long itemBytes = Request.Range.sumItemBytes(page.rows());
         double ratio = Math.min(Items.MAX_SIZE_RATIO, (double) scanBytes / Math.max(1, itemBytes));
         int missingBytes = (int) (ratio * (selection.maxBytes() - itemBytes));
-        submitScan(read, selection, scanBytes + missingBytes + Math.ceilDiv(selection.maxBytes(), 32), null);
+        int newScanBytes = scanBytes + missingBytes + Math.ceilDiv(selection.maxBytes(), 32);
+read.yieldToWrites(() -> submitScan(read, selection, newScanBytes, null));
         return true;
     }
 

@@ -1,5 +1,6 @@
 package wold.node.warmup;
 
+import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,9 +15,16 @@ final class WarmUpPauseTest {
     void pausesUntilLagEndsOrTotalLimit(long lagEndMillis, long expectedPauseMillis) {
         var pause = new WarmUpPause(
                 () -> WarmUpPause.MAX_LAG_NANOS + (nowNanos < MILLISECONDS.toNanos(lagEndMillis) ? 1 : 0),
-                nanos -> nowNanos += nanos);
-        pause.waitWhileLagging();
-        pause.waitWhileLagging();
+                () -> false, nanos -> nowNanos += nanos);
+        pause.yieldToWrites();
+        pause.yieldToWrites();
         assertThat(nowNanos).isEqualTo(MILLISECONDS.toNanos(expectedPauseMillis));
     }
+
+@Test void spreadsStepsUnderWriteLoad() {
+var pause = new WarmUpPause(() -> 0, () -> true, nanos -> nowNanos += nanos);
+pause.yieldToWrites();
+pause.yieldToWrites();
+assertThat(nowNanos).isEqualTo(2 * WarmUpPause.STEP_PAUSE_NANOS);
+}
 }

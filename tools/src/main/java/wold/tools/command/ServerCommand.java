@@ -23,11 +23,14 @@ public final class ServerCommand implements Runnable {
             description = "Check the configuration and TLS files, print the node's JVM options and exit.")
     boolean printJvmOptions;
 
-    @Override
+    /** The launcher passes it, because the node repeats that check. */
+@Option(names = "--skip-tls-check", hidden = true) boolean skipsTlsCheck;
+
+@Override
     public void run() {
         NodeConfig config = NodeConfig.readFile(configFile);
         if (printJvmOptions) {
-            if (config.tls() != null) {
+            if (config.tls() != null && !skipsTlsCheck) {
                 TlsReloader.checkFiles(config.tls(), config.identity().self());
             }
             System.out.println(String.join(" ", config.createJvmOptions()));
