@@ -16,7 +16,7 @@ final class ResponseMeasurer {
 
     private static final long YIELDING_ITERATION_NANOS = MILLISECONDS.toNanos(1);
 
-private final Clock clock;
+    private final Clock clock;
     private final AdmissionPolicy policy;
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
     private boolean hasStartedFirstTask;
@@ -42,9 +42,9 @@ private final Clock clock;
     }
 
     /** Takes a small part of the iteration if many of the {@code inFlightCount} requests are not waiting here. */
-void runIteration(int inFlightCount) {
-boolean isYielding = inFlightCount - tasks.size() >= AdmissionPolicy.MIN_IN_FLIGHT_COUNT;
-long endWorkNanos = workNanos + (isYielding ? YIELDING_ITERATION_NANOS : MAX_ITERATION_NANOS);
+    void runIteration(int inFlightCount) {
+        boolean isYielding = inFlightCount - tasks.size() >= AdmissionPolicy.MIN_IN_FLIGHT_COUNT;
+        long endWorkNanos = workNanos + (isYielding ? YIELDING_ITERATION_NANOS : MAX_ITERATION_NANOS);
         while (hasTasks() && workNanos < endWorkNanos) {
             Task task = tasks.getFirst();
             Refusal refusal = task.isRefusable() && !hasStartedFirstTask

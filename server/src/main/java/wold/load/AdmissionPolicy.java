@@ -228,7 +228,8 @@ public final class AdmissionPolicy {
     }
 
     /** Checks a request that has waited in the {@link BackgroundQueue} until its deadline. It is refused before any write is. */
-    @Nullable Refusal checkBackgroundRequest(long delayNanos) {
+    @Nullable
+    Refusal checkBackgroundRequest(long delayNanos) {
         return refuseIf(delayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2, Refusal.LARGE_PAGE);
     }
 

@@ -41,15 +41,15 @@ public final class BackgroundQueue {
         tickNanos = clock.getNanos();
     }
 
-/** Runs {@code task} now or in a later tick, within {@code maxWaitMillis}. It must pass the bytes that it reads to {@link #chargeBytes}. */
-public void submitTask(long maxWaitMillis, Runnable task) {
-startOrQueue(maxWaitMillis, false, _ -> task.run());
-}
+    /** Runs {@code task} now or in a later tick, within {@code maxWaitMillis}. It must pass the bytes that it reads to {@link #chargeBytes}. */
+    public void submitTask(long maxWaitMillis, Runnable task) {
+        startOrQueue(maxWaitMillis, false, _ -> task.run());
+    }
 
-/** As {@link #submitTask}. {@code onStart} gets null, or a refusal if writes are about to be refused when the wait ends. */
-public void submitRequest(long maxWaitMillis, Consumer<@Nullable Refusal> onStart) {
-startOrQueue(maxWaitMillis, true, onStart);
-}
+    /** As {@link #submitTask}. {@code onStart} gets null, or a refusal if writes are about to be refused when the wait ends. */
+    public void submitRequest(long maxWaitMillis, Consumer<@Nullable Refusal> onStart) {
+        startOrQueue(maxWaitMillis, true, onStart);
+    }
 
     public void chargeBytes(long byteCount) {
         creditBytes = Math.max(-MAX_DEBT_BYTES, creditBytes - byteCount);
@@ -70,7 +70,8 @@ startOrQueue(maxWaitMillis, true, onStart);
         long nowNanos = clock.getNanos();
         long elapsedNanos = Math.min(nowNanos - tickNanos, AVERAGING_NANOS);
         tickNanos = nowNanos;
-        double weightedBytes = (double) writeBytesPerSecond * AVERAGING_NANOS + 1e9 * (totalWrittenBytes - writtenBytes);
+        double weightedBytes =
+                (double) writeBytesPerSecond * AVERAGING_NANOS + 1e9 * (totalWrittenBytes - writtenBytes);
         writeBytesPerSecond = (long) (weightedBytes / (AVERAGING_NANOS + elapsedNanos));
         writtenBytes = totalWrittenBytes;
         isYielding = hasWriteLoad() && delayNanos > MAX_DELAY_NANOS;
@@ -91,10 +92,13 @@ startOrQueue(maxWaitMillis, true, onStart);
         }
     }
 
-private void startOrQueue(long maxWaitMillis, boolean isRefusable, Consumer<@Nullable Refusal> onStart) {
-if (!isYielding || (tasks.isEmpty() && canStartTask())) { onStart.accept(null); }
-else { tasks.add(new Task(clock.getNanos() + MILLISECONDS.toNanos(maxWaitMillis), isRefusable, onStart)); }
-}
+    private void startOrQueue(long maxWaitMillis, boolean isRefusable, Consumer<@Nullable Refusal> onStart) {
+        if (!isYielding || (tasks.isEmpty() && canStartTask())) {
+            onStart.accept(null);
+        } else {
+            tasks.add(new Task(clock.getNanos() + MILLISECONDS.toNanos(maxWaitMillis), isRefusable, onStart));
+        }
+    }
 
     private boolean canStartTask() {
         return !isYielding || creditBytes > 0;

@@ -24,7 +24,7 @@ public final class LoadControl {
     private final LagMeter lagMeter = new LagMeter();
     private final AdmissionQueue queue;
     private final BackgroundQueue backgroundQueue;
-private final NodeLevels levels;
+    private final NodeLevels levels;
     private final AdmissionPolicy policy;
 
     /** The gateway loops that have received the level in this interval. */
@@ -42,7 +42,7 @@ private final NodeLevels levels;
         this.maxWaitNanos = maxWaitNanos;
         policy = new AdmissionPolicy(context, levels);
         queue = new AdmissionQueue(context.clock(), policy, maxWaitNanos);
-backgroundQueue = new BackgroundQueue(context.clock(), policy);
+        backgroundQueue = new BackgroundQueue(context.clock(), policy);
         intervalStartNanos = context.clock().getNanos();
     }
 
@@ -50,14 +50,16 @@ backgroundQueue = new BackgroundQueue(context.clock(), policy);
         return queue;
     }
 
-    public BackgroundQueue getBackgroundQueue() { return backgroundQueue; }
+    public BackgroundQueue getBackgroundQueue() {
+        return backgroundQueue;
+    }
 
-/** Runs on every tick. {@code appliedByteCount} is the size of all entries that the loop has applied. */
-public void runBackgroundTasks(long appliedByteCount) {
-backgroundQueue.tick(appliedByteCount, lagMeter.getMeanNanos() + queue.getDelayNanos());
-}
+    /** Runs on every tick. {@code appliedByteCount} is the size of all entries that the loop has applied. */
+    public void runBackgroundTasks(long appliedByteCount) {
+        backgroundQueue.tick(appliedByteCount, lagMeter.getMeanNanos() + queue.getDelayNanos());
+    }
 
-public AdmissionPolicy getPolicy() {
+    public AdmissionPolicy getPolicy() {
         return policy;
     }
 

@@ -234,7 +234,7 @@ public final class Applier {
         // A reader in the young generation needs no write barrier when it is pointed at the log's array.
         ByteReader reader = new ByteReader(NO_BYTES);
         loop.appliedByteCount += log.getByteCount(appliedIndex, appliedIndex + entryCount);
-long prefetchedIndex = appliedIndex;
+        long prefetchedIndex = appliedIndex;
         for (long endIndex = appliedIndex + entryCount; appliedIndex < endIndex; ) {
             if (appliedIndex == prefetchedIndex) {
                 prefetchedIndex = Math.min(endIndex, appliedIndex + PREFETCHED_ENTRIES);

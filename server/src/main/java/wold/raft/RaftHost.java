@@ -153,14 +153,16 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.uncompiledUntilNanos = Long.MAX_VALUE;
     }
 
-    public long getAppliedByteCount() { return loop.appliedByteCount; }
+    public long getAppliedByteCount() {
+        return loop.appliedByteCount;
+    }
 
-/** Has no effect while a peer is suspected, because a quorum may then need the replicas that are behind. */
-public void limitCatchUpRate(long bytesPerSecond) {
-loop.maxCatchUpBytesPerSecond = loop.maxSuspicionNanos > 0 ? Long.MAX_VALUE : bytesPerSecond;
-}
+    /** Has no effect while a peer is suspected, because a quorum may then need the replicas that are behind. */
+    public void limitCatchUpRate(long bytesPerSecond) {
+        loop.maxCatchUpBytesPerSecond = loop.maxSuspicionNanos > 0 ? Long.MAX_VALUE : bytesPerSecond;
+    }
 
-/** Returns whether the loop has recently been late or had a backlog of committed entries. */
+    /** Returns whether the loop has recently been late or had a backlog of committed entries. */
     public boolean isLagging() {
         return loop.isLagging();
     }

@@ -87,9 +87,9 @@ public final class RaftLoop {
     DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
     public boolean isShuttingDown;
     public boolean isWarmingUp;
-long appliedByteCount;
-/** Lowers the rate that {@code catchUpWindowBytes} sets. */
-public long maxCatchUpBytesPerSecond = Long.MAX_VALUE;
+    long appliedByteCount;
+    /** Lowers the rate that {@code catchUpWindowBytes} sets. */
+    public long maxCatchUpBytesPerSecond = Long.MAX_VALUE;
 
     /** The longest time for which any peer in use has been suspected. */
     public long maxSuspicionNanos;

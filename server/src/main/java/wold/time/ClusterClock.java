@@ -31,9 +31,9 @@ public final class ClusterClock {
     private final AtomicLong synchronizationMillis = new AtomicLong(Long.MIN_VALUE);
 
     /** The earliest synchronized time of any process that this one has heard of, directly or not. */
-private final AtomicLong startMillis = new AtomicLong(Long.MAX_VALUE);
+    private final AtomicLong startMillis = new AtomicLong(Long.MAX_VALUE);
 
-public ClusterClock(Clock clock) {
+    public ClusterClock(Clock clock) {
         this.clock = clock;
         offsetMillis = new AtomicLong(-clock.getNanos() / 1_000_000);
         timestampClock = new TimestampClock(clock.getNanos());
@@ -58,11 +58,11 @@ public ClusterClock(Clock clock) {
     }
 
     /** Returns the time since the cluster was founded or all of its nodes restarted, or 0 until the clock is synchronized. */
-public long getClusterUptimeMillis() {
-return isSynchronized ? Math.max(0, getMillis() - startMillis.get()) : 0;
-}
+    public long getClusterUptimeMillis() {
+        return isSynchronized ? Math.max(0, getMillis() - startMillis.get()) : 0;
+    }
 
-/** Returns cluster time minus monotonic time. It never decreases. */
+    /** Returns cluster time minus monotonic time. It never decreases. */
     public long getOffsetMillis() {
         return offsetMillis.get();
     }
@@ -93,7 +93,7 @@ return isSynchronized ? Math.max(0, getMillis() - startMillis.get()) : 0;
     public void advanceTo(long millis, boolean isSourceSynchronized) {
         if (isSourceSynchronized && (!isSynchronized || millis > getMillis() + MAX_CONTINUOUS_ADVANCE_MILLIS)) {
             synchronizationMillis.accumulateAndGet(millis, Math::max);
-startMillis.accumulateAndGet(millis, Math::min);
+            startMillis.accumulateAndGet(millis, Math::min);
         }
         offsetMillis.accumulateAndGet(millis - clock.getNanos() / 1_000_000 - 1, Math::max);
         if (isSourceSynchronized && !isSynchronized) {
@@ -112,9 +112,9 @@ startMillis.accumulateAndGet(millis, Math::min);
         boolean isPeerSynchronized = reader.readBoolean();
         long peerMillis = reader.readVarlong();
         long peerTimestamp = reader.readVarlong();
-startMillis.accumulateAndGet(reader.readVarlong(), Math::min);
-advanceTo(peerMillis, isPeerSynchronized);
-timestampClock.advanceTo(peerTimestamp, clock.getNanos());
+        startMillis.accumulateAndGet(reader.readVarlong(), Math::min);
+        advanceTo(peerMillis, isPeerSynchronized);
+        timestampClock.advanceTo(peerTimestamp, clock.getNanos());
         hasPeerTime = true;
         return peerMillis;
     }

@@ -29,14 +29,15 @@ class ResponseMeasurerTest {
         assertThat(refusals).isEmpty();
     }
 
-    @Test void yieldsToOtherRequests() {
-queueBody(150, true);
-measurer.runIteration(1 + AdmissionPolicy.MIN_IN_FLIGHT_COUNT);
-// The iterator generates one chunk ahead.
+    @Test
+    void yieldsToOtherRequests() {
+        queueBody(150, true);
+        measurer.runIteration(1 + AdmissionPolicy.MIN_IN_FLIGHT_COUNT);
+        // The iterator generates one chunk ahead.
         assertThat(generatedChunkCount).isEqualTo(2);
-}
+    }
 
-@Test
+    @Test
     void refusesOnlyReadsBehindBacklog() {
         queueBody(300, true);
         queueBody(300, true);

@@ -1,7 +1,7 @@
 package wold.tools;
 
-import java.util.List;
 import java.io.UncheckedIOException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import wold.node.StartupException;
@@ -51,25 +51,28 @@ public final class Main {
             TableCommand.class,
             TransactionCommand.class,
             KeyCommand.class,
-            CertificateCommand.class
-        );
+            CertificateCommand.class);
 
-private Main() {}
+    private Main() {}
 
     public static void main(String[] arguments) {
         // Reflection on the other commands would delay a node's start.
-List<Class<?>> namedCommands = COMMANDS.stream().filter(type -> arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0])).toList();
-System.exit(createCommandLine(namedCommands.isEmpty() ? COMMANDS : namedCommands).execute(arguments));
+        List<Class<?>> namedCommands = COMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        System.exit(createCommandLine(namedCommands.isEmpty() ? COMMANDS : namedCommands)
+                .execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
         return createCommandLine(COMMANDS);
-}
+    }
 
-private static CommandLine createCommandLine(List<Class<?>> commands) {
-var commandLine = new CommandLine(new Main());
-commands.forEach(commandLine::addSubcommand);
-commandLine
+    private static CommandLine createCommandLine(List<Class<?>> commands) {
+        var commandLine = new CommandLine(new Main());
+        commands.forEach(commandLine::addSubcommand);
+        commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setPosixClusteredShortOptionsAllowed(false)

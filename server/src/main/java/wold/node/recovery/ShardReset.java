@@ -52,12 +52,14 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                     SnapshotState.Phase.RELEASED,
                     0,
                     0);
+            Stream<Command> commands =
+                    Stream.of(new Command.FenceMap(map.version()), new Command.SetSnapshot(snapshot));
             return raft.resetShard(
                     order,
                     Set.of(),
-                    List.of(
-                            encodeCommand(new Command.FenceMap(map.version())),
-                            encodeCommand(new Command.SetSnapshot(snapshot))));
+                    Stream.concat(commands, streamTableStates(map))
+                            .map(ShardReset::encodeCommand)
+                            .toList());
         }
         // This version supersedes every lost one that a cache or an older disk still holds.
         ClusterMap newMap = mapReset.applyTo(map, requesterKey.id())
@@ -76,6 +78,18 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                 mapReset.findRemovedIds(map.topology()),
                 List.of(encodeCommand(
                         new Command.Write(TimestampClock.getFirstTimestamp(order.generation()), changes))));
+    }
+
+    /** The lost entries can include a deletion or an undeletion that the map lists as complete, and so never repeats. */
+    private static Stream<Command> streamTableStates(ClusterMap map) {
+        return Stream.concat(
+                map.deletedTables().entries().stream()
+                        .map(entry -> entry.isRetained()
+                                ? new Command.SetTableHidden(entry.table().id(), true, map.version())
+                                : new Command.DropTable(entry.table().id())),
+                map.tables().values().stream()
+                        .filter(TableDefinition::isActive)
+                        .map(table -> new Command.SetTableHidden(table.id(), false, map.version())));
     }
 
     private static boolean isMetadataOrder(ResetOrder order, ClusterMap map) {

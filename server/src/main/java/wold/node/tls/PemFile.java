@@ -1,20 +1,19 @@
 package wold.node.tls;
 
-import java.security.PrivateKey;
-import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.PKCS8EncodedKeySpec;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.InvalidKeySpecException;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -29,7 +28,7 @@ record PemFile(String configKey, Path path, String text) {
 
     private static final Pattern KEY_BLOCK = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)");
 
-static PemFile readFile(String configKey, Path path) {
+    static PemFile readFile(String configKey, Path path) {
         try {
             return new PemFile(configKey, path, Files.readString(path, ISO_8859_1));
         } catch (IOException exception) {
@@ -37,12 +36,15 @@ static PemFile readFile(String configKey, Path path) {
         }
     }
 
-/** {@code algorithm} is that of the certificate. Netty's parser would take half a second to load Bouncy Castle. */
-PrivateKey parsePrivateKey(String algorithm) throws GeneralSecurityException {
-Matcher block = KEY_BLOCK.matcher(text);
-if (!block.find()) { throw new InvalidKeySpecException("the file has no BEGIN PRIVATE KEY line"); }
-return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
-}
+    /** {@code algorithm} is that of the certificate. Netty's parser would take half a second to load Bouncy Castle. */
+    PrivateKey parsePrivateKey(String algorithm) throws GeneralSecurityException {
+        Matcher block = KEY_BLOCK.matcher(text);
+        if (!block.find()) {
+            throw new InvalidKeySpecException("the file has no BEGIN PRIVATE KEY line");
+        }
+        return KeyFactory.getInstance(algorithm)
+                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
+    }
 
     /** Returns at least one certificate, or throws {@link StartupException}. */
     X509Certificate[] parseCertificates() {

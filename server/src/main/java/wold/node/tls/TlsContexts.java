@@ -1,6 +1,5 @@
 package wold.node.tls;
 
-import java.security.PrivateKey;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -40,7 +40,7 @@ record TlsContexts(SslContext api, SslContext peerClient, SslContext peerServer,
         Instant expiry = verifyChain(certificate, ca);
         var trustManager = new PeerTrustManager(createTrustManager(ca));
         X509Certificate[] chain = certificate.parseCertificates();
-CertificateNames names = CertificateNames.readFrom(chain[0]);
+        CertificateNames names = CertificateNames.readFrom(chain[0]);
         if (names.excludesNodeId(self.id())) {
             throw new StartupException(
                     certificate + " has names=" + names.names() + ", and was not issued for id=" + self.id());
@@ -48,14 +48,11 @@ CertificateNames names = CertificateNames.readFrom(chain[0]);
         TlsContexts contexts;
         try {
             PrivateKey privateKey = key.parsePrivateKey(chain[0].getPublicKey().getAlgorithm());
-contexts = new TlsContexts(
+            contexts = new TlsContexts(
                     buildApiContext(SslContextBuilder.forServer(privateKey, chain)),
+                    buildPeerContext(SslContextBuilder.forClient().keyManager(privateKey, chain), trustManager),
                     buildPeerContext(
-                            SslContextBuilder.forClient().keyManager(privateKey, chain),
-                            trustManager),
-                    buildPeerContext(
-                            SslContextBuilder.forServer(privateKey, chain)
-                                    .clientAuth(ClientAuth.REQUIRE),
+                            SslContextBuilder.forServer(privateKey, chain).clientAuth(ClientAuth.REQUIRE),
                             trustManager),
                     expiry,
                     names.hasNodeIds());

@@ -12,9 +12,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.storage.file.Libc;
@@ -73,8 +71,7 @@ public final class WarmUp {
      * @param onLastPhase called when only the wait for the compiler remains, which then covers the code that real
      *     clients start to run
      */
-    public static void startWarmUp(
-            int replicaCount, Runnable beforeStep, Runnable onLastPhase, Runnable onFinished) {
+    public static void startWarmUp(int replicaCount, Runnable beforeStep, Runnable onLastPhase, Runnable onFinished) {
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
             Libc.lowerThreadPriority(NICENESS);
             runScenario(replicaCount, beforeStep, scenario -> {

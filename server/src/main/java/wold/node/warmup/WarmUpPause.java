@@ -1,9 +1,9 @@
 package wold.node.warmup;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -19,24 +19,26 @@ public final class WarmUpPause {
     static final long MAX_TOTAL_PAUSE_NANOS = SECONDS.toNanos(20);
 
     /** A step takes about 1 ms. Steps discard compiled code that clients need, so they are spread out under load. */
-static final long STEP_PAUSE_NANOS = MILLISECONDS.toNanos(4);
+    static final long STEP_PAUSE_NANOS = MILLISECONDS.toNanos(4);
 
-private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
     private final LongSupplier lagNanos;
     private final BooleanSupplier hasWriteLoad;
-private final LongConsumer sleepNanos;
+    private final LongConsumer sleepNanos;
     private long totalPauseNanos;
 
     /** Unless the node serves ahead of its warm-up, {@code lagNanos} is 0 and {@code hasWriteLoad} is false. */
-public WarmUpPause(LongSupplier lagNanos, BooleanSupplier hasWriteLoad, LongConsumer sleepNanos) {
-this.hasWriteLoad = hasWriteLoad;
+    public WarmUpPause(LongSupplier lagNanos, BooleanSupplier hasWriteLoad, LongConsumer sleepNanos) {
+        this.hasWriteLoad = hasWriteLoad;
         this.lagNanos = lagNanos;
         this.sleepNanos = sleepNanos;
     }
 
     public void yieldToWrites() {
-if (hasWriteLoad.getAsBoolean()) { sleepNanos.accept(STEP_PAUSE_NANOS); }
+        if (hasWriteLoad.getAsBoolean()) {
+            sleepNanos.accept(STEP_PAUSE_NANOS);
+        }
         long resumeNanos = 0;
         while (totalPauseNanos < MAX_TOTAL_PAUSE_NANOS) {
             if (lagNanos.getAsLong() > MAX_LAG_NANOS) {

@@ -37,12 +37,12 @@ public final class Election {
     private static final int LOW_PRIORITY_STAGGER_COUNT = 2;
 
     /**
- * After a restart of all nodes, a new JVM leaves the first election to its preferred voters for this many heartbeat
- * intervals. Their starts differ by seconds, and cold leaders are slow to move (journal/restart.md).
- */
-private static final int START_SKEW_HEARTBEATS = 5;
+     * After a restart of all nodes, a new JVM leaves the first election to its preferred voters for this many heartbeat
+     * intervals. Their starts differ by seconds, and cold leaders are slow to move (journal/restart.md).
+     */
+    private static final int START_SKEW_HEARTBEATS = 5;
 
-private final RaftLoop loop;
+    private final RaftLoop loop;
     private final RaftGroup group;
     private @Nullable Map<Integer, Ballot> preVotes;
     private @Nullable Map<Integer, Ballot> votes;
@@ -97,10 +97,12 @@ private final RaftLoop loop;
             }
         }
         campaignNanos = loop.nowNanos + precedingCount * getStaggerNanos();
-        if (lostLeaderId == NO_NODE && loop.isWarmingUp && group.getConfiguration().voters().stream().anyMatch(this::isPreferred)) {
-campaignNanos += Math.max(0, START_SKEW_HEARTBEATS * loop.settings.heartbeatNanos() - loop.nowNanos);
-}
-// Every loop is slow while it starts, so its lag does not cancel a first election.
+        if (lostLeaderId == NO_NODE
+                && loop.isWarmingUp
+                && group.getConfiguration().voters().stream().anyMatch(this::isPreferred)) {
+            campaignNanos += Math.max(0, START_SKEW_HEARTBEATS * loop.settings.heartbeatNanos() - loop.nowNanos);
+        }
+        // Every loop is slow while it starts, so its lag does not cancel a first election.
         boolean isStarved = lostLeaderId != NO_NODE && loop.isStarved();
         lowPriorityUntilNanos = isStarved ? campaignNanos + LOW_PRIORITY_STAGGER_COUNT * getStaggerNanos() : 0;
         group.requestTicks();

@@ -13,7 +13,8 @@ final class SendCredit {
     void refillCredit(long nowNanos, int windowBytes, long maxBytesPerSecond) {
         long elapsedNanos = Math.min(nowNanos - refillNanos, MAX_BURST_NANOS);
         refillNanos = nowNanos;
-        long tickBytes = Math.min(Math.ceilDiv(windowBytes * elapsedNanos, WINDOW_RELEASE_NANOS), (long) (elapsedNanos / 1e9 * maxBytesPerSecond));
+        long tickBytes = Math.min(Math.ceilDiv(windowBytes * elapsedNanos, WINDOW_RELEASE_NANOS), (long)
+                (elapsedNanos / 1e9 * maxBytesPerSecond));
         creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
     }
 

@@ -1,11 +1,11 @@
 package wold.transaction.backup;
 
-import wold.load.BackgroundQueue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.item.HashRange;
+import wold.load.BackgroundQueue;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
@@ -19,9 +19,9 @@ public final class SnapshotHost implements MessageHandler {
     public static final int FIRST_MESSAGE_TYPE = SnapshotTransport.REQUEST_TYPE;
 
     /** A quarter of the timeout of the request. */
-private static final int MAX_PAGE_WAIT_MILLIS = 500;
+    private static final int MAX_PAGE_WAIT_MILLIS = 500;
 
-/** A replica of this loop. */
+    /** A replica of this loop. */
     public interface LocalReplica {
         ShardState getState();
 
@@ -38,12 +38,12 @@ private static final int MAX_PAGE_WAIT_MILLIS = 500;
     private final SnapshotTransport transport;
     private final SnapshotClient client;
     private final CutBarrier cutBarrier;
-private final BackgroundQueue backgroundQueue;
+    private final BackgroundQueue backgroundQueue;
     private final IntFunction<@Nullable LocalReplica> findReplica;
 
     public SnapshotHost(LoopServices services, Outbox outbox, IntFunction<@Nullable LocalReplica> findReplica) {
         this.findReplica = findReplica;
-backgroundQueue = services.loadControl.getBackgroundQueue();
+        backgroundQueue = services.loadControl.getBackgroundQueue();
         transport = new SnapshotTransport(services, outbox);
         client = new SnapshotClient(services, transport);
         cutBarrier = new CutBarrier(services, transport);
@@ -86,14 +86,16 @@ backgroundQueue = services.loadControl.getBackgroundQueue();
     }
 
     private void readPage(ShardState state, SnapshotRequest.Read read, Consumer<SnapshotResult> sendReply) {
-var pageRead = new PageRead(state, read, result -> {
-if (result instanceof SnapshotResult.Page page) { page.items().forEach(item -> backgroundQueue.chargeBytes(item.length)); }
-sendReply.accept(result);
-});
-backgroundQueue.submitTask(MAX_PAGE_WAIT_MILLIS, pageRead::scanItems);
-}
+        var pageRead = new PageRead(state, read, result -> {
+            if (result instanceof SnapshotResult.Page page) {
+                page.items().forEach(item -> backgroundQueue.chargeBytes(item.length));
+            }
+            sendReply.accept(result);
+        });
+        backgroundQueue.submitTask(MAX_PAGE_WAIT_MILLIS, pageRead::scanItems);
+    }
 
-private static void handleLeaderRequest(
+    private static void handleLeaderRequest(
             LocalReplica replica, SnapshotRequest.LeaderRequest request, Consumer<SnapshotResult> sendReply) {
         ShardLeader leader = replica.getLeader();
         if (leader == null) {

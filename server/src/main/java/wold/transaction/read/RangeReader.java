@@ -149,8 +149,10 @@ final class RangeReader {
                 return;
             }
             int valueBytes = ShardReader.sumValueBytes(rows);
-if (scanBytes > SMALL_SCAN_BYTES) { services.loadControl.getBackgroundQueue().chargeBytes(valueBytes); }
-boolean isStoreExhausted = rows.size() < maxRows && valueBytes < scanBytes;
+            if (scanBytes > SMALL_SCAN_BYTES) {
+                services.loadControl.getBackgroundQueue().chargeBytes(valueBytes);
+            }
+            boolean isStoreExhausted = rows.size() < maxRows && valueBytes < scanBytes;
             var contents = new PageContents(selection, rows, isStoreExhausted, writes, pendingRows);
             if (leader.isTableDropped(selection.range().start())) {
                 evaluateRead(read, selection);
@@ -170,7 +172,7 @@ boolean isStoreExhausted = rows.size() < maxRows && valueBytes < scanBytes;
         double ratio = Math.min(Items.MAX_SIZE_RATIO, (double) scanBytes / Math.max(1, itemBytes));
         int missingBytes = (int) (ratio * (selection.maxBytes() - itemBytes));
         int newScanBytes = scanBytes + missingBytes + Math.ceilDiv(selection.maxBytes(), 32);
-read.yieldToWrites(() -> submitScan(read, selection, newScanBytes, null));
+        read.yieldToWrites(() -> submitScan(read, selection, newScanBytes, null));
         return true;
     }
 

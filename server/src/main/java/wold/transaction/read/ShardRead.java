@@ -25,7 +25,7 @@ final class ShardRead {
     private final ReadMemoryQueue memoryQueue;
     private final Request.Selection selection;
     private final boolean isFirstPass;
-private boolean hasYielded;
+    private boolean hasYielded;
 
     /** Only the first pass of a multi-shard read has an {@code onEvaluation}. */
     ShardRead(
@@ -73,17 +73,24 @@ private boolean hasYielded;
     }
 
     /** Runs {@code largeScan} once writes allow it. A first pass does not wait, since that would make its round fail more often. */
-void yieldToWrites(Runnable largeScan) {
-if (isFirstPass || hasYielded) { largeScan.run(); return; }
-hasYielded = true;
-// The wait ends before the gateway resends the read.
-long maxWaitMillis = startMillis + services.settings.resendMillis() / 2 - services.timers.getNowMillis();
-services.loadControl.getBackgroundQueue().submitRequest(maxWaitMillis, refusal -> {
-if (refusal == null) { largeScan.run(); } else { refuseRead(refusal); }
-});
-}
+    void yieldToWrites(Runnable largeScan) {
+        if (isFirstPass || hasYielded) {
+            largeScan.run();
+            return;
+        }
+        hasYielded = true;
+        // The wait ends before the gateway resends the read.
+        long maxWaitMillis = startMillis + services.settings.resendMillis() / 2 - services.timers.getNowMillis();
+        services.loadControl.getBackgroundQueue().submitRequest(maxWaitMillis, refusal -> {
+            if (refusal == null) {
+                largeScan.run();
+            } else {
+                refuseRead(refusal);
+            }
+        });
+    }
 
-/** Charges the read until {@code mark} is resolved. */
+    /** Charges the read until {@code mark} is resolved. */
     void awaitMark(Mark mark, Runnable retry) {
         awaitCharged(0, mark::addReader, retry);
     }

@@ -1,9 +1,9 @@
 package wold.node.warmup;
 
-import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,16 +15,18 @@ final class WarmUpPauseTest {
     void pausesUntilLagEndsOrTotalLimit(long lagEndMillis, long expectedPauseMillis) {
         var pause = new WarmUpPause(
                 () -> WarmUpPause.MAX_LAG_NANOS + (nowNanos < MILLISECONDS.toNanos(lagEndMillis) ? 1 : 0),
-                () -> false, nanos -> nowNanos += nanos);
+                () -> false,
+                nanos -> nowNanos += nanos);
         pause.yieldToWrites();
         pause.yieldToWrites();
         assertThat(nowNanos).isEqualTo(MILLISECONDS.toNanos(expectedPauseMillis));
     }
 
-@Test void spreadsStepsUnderWriteLoad() {
-var pause = new WarmUpPause(() -> 0, () -> true, nanos -> nowNanos += nanos);
-pause.yieldToWrites();
-pause.yieldToWrites();
-assertThat(nowNanos).isEqualTo(2 * WarmUpPause.STEP_PAUSE_NANOS);
-}
+    @Test
+    void spreadsStepsUnderWriteLoad() {
+        var pause = new WarmUpPause(() -> 0, () -> true, nanos -> nowNanos += nanos);
+        pause.yieldToWrites();
+        pause.yieldToWrites();
+        assertThat(nowNanos).isEqualTo(2 * WarmUpPause.STEP_PAUSE_NANOS);
+    }
 }

@@ -24,9 +24,10 @@ public final class ServerCommand implements Runnable {
     boolean printJvmOptions;
 
     /** The launcher passes it, because the node repeats that check. */
-@Option(names = "--skip-tls-check", hidden = true) boolean skipsTlsCheck;
+    @Option(names = "--skip-tls-check", hidden = true)
+    boolean skipsTlsCheck;
 
-@Override
+    @Override
     public void run() {
         NodeConfig config = NodeConfig.readFile(configFile);
         if (printJvmOptions) {
