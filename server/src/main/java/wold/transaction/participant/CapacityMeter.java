@@ -58,15 +58,15 @@ final class CapacityMeter {
     }
 
     /** Adds the units to the changes of a yes vote's {@code effects}, and returns them as {@link Vote#writeUnits}. */
-    List<Integer> addUnits(TailItems.Effect[] effects) {
+    List<Integer> addUnits(List<WriteSet.Effect> effects) {
         List<ItemChange> changes = new ArrayList<>();
-        for (int index = 0; index < effects.length; index++) {
-            TailItems.Effect effect = effects[index];
+        for (int index = 0; index < oldItemUnits.length; index++) {
+            WriteSet.Effect effect = effects.get(index);
             ItemChange change = Objects.requireNonNull(effect.change());
             int units = Math.max(oldItemUnits[index], Items.getWriteUnits(change.value()));
             changes.add(new ItemChange(change.key(), change.isWrite(), change.value(), units));
-            effects[index] =
-                    new TailItems.Effect(changes.getLast(), effect.reason(), effect.oldItem(), effect.keyHash());
+            effects.set(
+                    index, new WriteSet.Effect(changes.getLast(), effect.reason(), effect.oldItem(), effect.keyHash()));
         }
         return ItemChange.listWriteUnits(changes);
     }

@@ -125,7 +125,7 @@ final class HotItemPolicy {
                         planRetry(vote.leader, prepare.operations().get(index), writer));
             }
         }
-        for (int index = 0; vote.installedAtOnce && index < vote.itemCount; index++) {
+        for (int index = 0; vote.installedAtOnce && index < prepare.operations().size(); index++) {
             Contention hotItem = services.contention.findHotItem(
                     prepare.operations().get(index).key());
             if (hotItem != null && !vote.leader.isCommitted(hotItem.pipelined.replaceFinalVoteIndex(vote.index))) {

@@ -32,6 +32,7 @@ public final class PlainWriter {
 
     private final LoopServices services;
     private final TailItems items;
+    private final WriteSetEvaluator writeSets;
     private final TailTokens tokens;
     private final HotItemPolicy hotItems;
     private final OutcomeQueries outcomeQueries;
@@ -42,6 +43,7 @@ public final class PlainWriter {
 
         this.items = items;
         this.tokens = tokens;
+        writeSets = new WriteSetEvaluator(services, items);
         hotItems = new HotItemPolicy(services, items);
         outcomeQueries = new OutcomeQueries(services, items);
     }
@@ -142,11 +144,11 @@ public final class PlainWriter {
         if (leader.shard != services.router.getRanges().getMetadataShard() && !admitWrite(leader, caller, write)) {
             return;
         }
-        if (refuseWithoutMemory(leader, caller, items.getKnownBytes(leader, operation))) {
+        if (refuseWithoutMemory(leader, caller, writeSets.getKnownBytes(leader, operation))) {
             return;
         }
-        TailItems.Effect effect = items.evaluateOperation(leader, operation);
-        if (effect == null) {
+        WriteSet writeSet = writeSets.evaluateOperations(leader, List.of(operation));
+        if (writeSet.status == WriteSet.Status.ITEM_MISSING) {
             items.loadItems(
                     leader,
                     List.of(operation.key()),
@@ -154,17 +156,20 @@ public final class PlainWriter {
                     () -> evaluateWrite(leader, caller, write));
             return;
         }
+        WriteSet.Effect effect = writeSet.effects.getFirst();
         boolean isWaiting = effect.reason().code() == Reason.Code.CONFLICT
                 && outcomeQueries.queryConflict(
                         leader,
                         List.of(operation),
                         services.router.getSiteDelayNanos(caller.nodeId()),
                         () -> resumeWrite(leader, caller, write));
-        if (!isWaiting && !refuseWithoutMemory(leader, caller, operation.key().length + effect.getItemBytes())) {
+        if (!isWaiting
+                && !refuseWithoutMemory(
+                        leader, caller, operation.key().length + Math.max(writeSet.itemBytes, writeSet.imageBytes))) {
             // A dropped table's rejection is no outcome: the write keeps its ledger key for the next table of that
             // name.
             Digest ledgerKey = effect.reason().code() == Reason.Code.TABLE_DELETED ? null : freeKey;
-            appendWrite(leader, caller, write, ledgerKey, payload, effect);
+            appendWrite(leader, caller, write, ledgerKey, payload, writeSet);
         }
     }
 
@@ -285,12 +290,13 @@ public final class PlainWriter {
             Request.Write write,
             @Nullable Digest ledgerKey,
             Digest payload,
-            TailItems.Effect effect) {
+            WriteSet writeSet) {
+        WriteSet.Effect effect = writeSet.effects.getFirst();
         if (effect.reason().code() == Reason.Code.THROTTLED) {
             leader.sendReply(caller, THROTTLED);
             return;
         }
-        items.appendBeforeImage(leader, effect);
+        writeSets.appendBeforeImages(leader, List.of(write.operation()), writeSet);
         ItemChange change = effect.change();
         Result result = change == null
                 ? new Result.Cancelled(List.of(effect.reason()), -1)
@@ -301,8 +307,9 @@ public final class PlainWriter {
             leader.sendReply(caller, THROTTLED);
             return;
         }
-        byte[] changes =
-                change == null ? ItemChange.NO_CHANGES : ItemChange.encodeAll(List.of(change), services.scratch);
+        byte[] changes = change == null
+                ? ItemChange.NO_CHANGES
+                : writeSet.writeChanges(services.scratch.truncate(0)).toByteArray();
         long index = ledgerKey == null
                 ? leader.appendCommand(
                         new Command.Write(leader.timestamps.assignWriteTimestamp(changes), changes), true)
@@ -314,7 +321,7 @@ public final class PlainWriter {
                         changes,
                         write.resendContext().createOrigin(leader.snapshot.getLastCutEpoch()));
         if (change != null && change.isWrite()) {
-            items.addWrite(leader, effect, index);
+            items.addWrite(leader, writeSet, index);
         }
         services.admission.addUndecided(1);
         leader.uncommittedWriteCount++;

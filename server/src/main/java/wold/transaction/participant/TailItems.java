@@ -4,9 +4,8 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import wold.expression.Evaluation;
-import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.runtime.ByteBudget;
 import wold.runtime.Invariants;
@@ -14,18 +13,16 @@ import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
 import wold.time.Clock;
 import wold.time.TimerWheel;
-import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.ItemMarks.Item;
+import wold.transaction.participant.WriteSet.Effect;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
-import wold.transaction.replica.LeaderLog;
 import wold.transaction.replica.ShardLeader;
-import wold.transaction.replica.TailTokens;
 import wold.transaction.support.RequestMemory;
 
 /** The items of a loop's leaders in their tail state: the stores, under the marks and the writes not yet applied. */
@@ -34,15 +31,6 @@ public final class TailItems {
     /** An item with a write mark, an unapplied write, or both. */
     public record Difference(
             byte[] key, @Nullable Mark writeMark, @Nullable ItemChange unappliedWrite) {}
-
-    /** Exactly one of {@code change} and a reason other than NONE. */
-    record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem, int keyHash) {
-        /** Returns the length of the larger of the item that was read and the item that is written. */
-        int getItemBytes() {
-            return Math.max(
-                    PayloadSizes.getItemBytes(oldItem), change == null ? 0 : PayloadSizes.getItemBytes(change.value()));
-        }
-    }
 
     /** A store that is dropped or replaced never completes its loads, so their charges expire. */
     private static final int LOAD_CHARGE_TIMEOUT_MILLIS = 1000;
@@ -54,8 +42,6 @@ public final class TailItems {
     private final LoopServices services;
     private final Hasher64 hasher;
     private final LargeItemSizes largeSizes;
-
-    private final WriteEvaluator evaluator = new WriteEvaluator();
 
     public TailItems(LoopServices services) {
         this.services = services;
@@ -90,7 +76,8 @@ public final class TailItems {
         return ItemMarks.findSharedMark(leader.marks, key, hashKey(key)) != null;
     }
 
-    private @Nullable Mark findConflictingMark(ShardLeader leader, Operation operation, int hash, @Nullable Item item) {
+    @Nullable
+    Mark findConflictingMark(ShardLeader leader, Operation operation, int hash, @Nullable Item item) {
         byte[] key = operation.key();
         if (item != null
                 && (item.mark().isPending()
@@ -102,64 +89,14 @@ public final class TailItems {
                 : ItemMarks.findSharedMark(leader.marks, key, hash);
     }
 
-    /** Returns whether a reservation for a writer rejects {@code operation}. A write ends the reservation. */
-    private boolean applyReservation(Operation operation) {
-        Contention hotItem = services.conflictModes.isPipelined(operation.key())
-                ? services.contention.findHotItem(operation.key())
-                : null;
-        if (hotItem != null && WritePrograms.isWrite(operation.program())) {
-            hotItem.pipelined.endReservation();
-        }
-        return hotItem != null && hotItem.pipelined.isReserved(services.timers.getNowMillis());
-    }
-
     /** Returns the length of {@link #getValue} if that is large and known without a read of the store, and else 0. */
     public int getKnownBytes(ShardLeader leader, byte[] key) {
         return largeSizes.isUnused() ? 0 : largeSizes.getLength(leader, key);
     }
 
-    /** Returns a lower bound of the key and item bytes of {@code operation}, without evaluating it. */
-    int getKnownBytes(ShardLeader leader, Operation operation) {
-        return operation.key().length + (readsItem(leader, operation) ? getKnownBytes(leader, operation.key()) : 0);
-    }
-
     /** Returns the value without any pending write, null if there is none, or {@link ShardStore#NOT_CACHED}. */
     public byte @Nullable [] getValue(ShardLeader leader, byte[] key) {
         return getValue(leader, key, ItemMarks.findItem(leader.marks, key, hashKey(key)));
-    }
-
-    /**
-     * Evaluates an operation against the tail. Returns null if the item must be loaded first. It changes no log or mark.
-     */
-    @Nullable
-    Effect evaluateOperation(ShardLeader leader, Operation operation) {
-        byte[] key = operation.key();
-        if (leader.isTableDropped(key)) {
-            return new Effect(null, Reason.TABLE_DELETED, null, 0);
-        }
-        int hash = hashKey(key);
-        Item item = ItemMarks.findItem(leader.marks, key, hash);
-        if (findConflictingMark(leader, operation, hash, item) != null || applyReservation(operation)) {
-            return new Effect(null, Reason.CONFLICT, null, hash);
-        }
-        byte[] value = readsItem(leader, operation) ? getValue(leader, key, item) : null;
-        if (value == ShardStore.NOT_CACHED) {
-            return null;
-        }
-        return switch (evaluator.evaluate(operation.program(), value)) {
-            case Evaluation.Write write ->
-                new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value, hash);
-            case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value, hash);
-            case Evaluation.ConditionFailed failed ->
-                new Effect(
-                        null,
-                        TailTokens.canRecordItem(services, failed.oldItem())
-                                ? new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem())
-                                : Reason.THROTTLED,
-                        value,
-                        hash);
-            case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value, hash);
-        };
     }
 
     /**
@@ -197,44 +134,13 @@ public final class TailItems {
         });
     }
 
-    static boolean readsItem(ShardLeader leader, Operation operation) {
-        return WritePrograms.readsItem(operation.program())
-                || (leader.hasOpenSnapshot && !leader.snapshot.hasEarlyImage(operation.key()));
-    }
-
-    /** Must precede the entry that holds the change of {@code effect}. It appends nothing unless a snapshot is open. */
-    void appendBeforeImage(ShardLeader leader, Effect effect) {
-        if (!leader.hasOpenSnapshot || effect.change == null || !effect.change.isWrite()) {
-            return;
-        }
-        leader.snapshot.appendBeforeImage(effect.change.key(), effect.oldItem);
-        reserveImageMemory(leader, PayloadSizes.getItemBytes(effect.oldItem));
-    }
-
-    void appendEarlyImage(ShardLeader leader, byte[] key, byte[] item) {
-        leader.snapshot.appendEarlyImage(key, item);
-        reserveImageMemory(leader, PayloadSizes.getItemBytes(item));
-    }
-
-    private void reserveImageMemory(ShardLeader leader, int imageBytes) {
-        if (imageBytes > memory.getSmallWriteBytes()) {
-            long index = leader.getTailPosition().index();
-            memory.reserveWrite(imageBytes);
-            timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> {
-                boolean isFinished = !leader.isServing() || leader.isApplied(index);
-                if (isFinished) {
-                    memory.releaseWrite(imageBytes);
-                }
-                return isFinished;
-            });
-        }
-    }
-
     /** Adds a plain write, which the entry at {@code index} installs. */
-    void addWrite(ShardLeader leader, Effect effect, long index) {
+    void addWrite(ShardLeader leader, WriteSet writeSet, long index) {
         Mark mark = new Mark(leader, index, clock.getNanos());
-        mark.changes = List.of(Objects.requireNonNull(effect.change));
-        addMark(mark, new Effect[] {effect}, false);
+        mark.changes = IntStream.range(0, writeSet.effects.size())
+                .mapToObj(writeSet::getChange)
+                .toList();
+        addMark(mark, writeSet.effects, false);
         resolveMark(mark, Resolution.INSTALLED, index);
     }
 
@@ -245,19 +151,19 @@ public final class TailItems {
                 vote,
                 changes.stream()
                         .map(change -> new Effect(change, Reason.NONE, null, hashKey(change.key())))
-                        .toArray(Effect[]::new),
+                        .toList(),
                 true);
     }
 
     /** Each of {@code effects} must have a change. */
-    void addMark(Mark mark, Effect[] effects, boolean isInherited) {
+    void addMark(Mark mark, List<Effect> effects, boolean isInherited) {
         ShardLeader leader = mark.leader;
         leader.addMark(mark);
         for (Effect effect : effects) {
-            ItemChange change = Objects.requireNonNull(effect.change);
+            ItemChange change = Objects.requireNonNull(effect.change());
             mark.reservedBytes += change.key().length + PayloadSizes.getItemBytes(change.value());
             boolean isShared = !change.isWrite() && (isInherited || services.conflictModes.isPipelined(change.key()));
-            ItemMarks.addChange(leader.marks, change, mark.itemCount++, effect.keyHash, isShared);
+            ItemMarks.addChange(leader.marks, change, mark.itemCount++, effect.keyHash(), isShared);
             if (change.isWrite()) {
                 largeSizes.removeLength(leader, change.key());
             }
@@ -303,7 +209,7 @@ public final class TailItems {
         return hasher.hashBytesToInt(key);
     }
 
-    private byte @Nullable [] getValue(ShardLeader leader, byte[] key, @Nullable Item item) {
+    byte @Nullable [] getValue(ShardLeader leader, byte[] key, @Nullable Item item) {
         ItemChange write = item == null ? null : item.latestWrite();
         if (write != null) {
             return write.value();

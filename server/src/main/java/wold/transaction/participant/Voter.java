@@ -1,10 +1,10 @@
 package wold.transaction.participant;
 
+import static wold.transaction.participant.WriteSetEvaluator.isBlind;
+
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wold.codec.ByteWriter;
 import wold.expression.WritePrograms;
 import wold.runtime.ShardStore;
 import wold.time.TimestampClock;
@@ -15,20 +15,18 @@ import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
-import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.RequestMemory;
 
 /** Answers Prepare. {@link #castVote} is the only place where a vote is cast. */
 final class Voter {
-    private static final TailItems.Effect TOO_LARGE =
-            new TailItems.Effect(null, Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE), null, 0);
-
-    private static final TailItems.Effect[] NO_EFFECTS = {};
+    private static final WriteSet.Effect TOO_LARGE =
+            new WriteSet.Effect(null, Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE), null, 0);
 
     private final LoopServices services;
     private final TailItems items;
+    private final WriteSetEvaluator writeSets;
     private final VoteReporter reporter;
     private final VoteResolver resolver;
     private final HotItemPolicy hotItems;
@@ -42,6 +40,7 @@ final class Voter {
             HotItemPolicy hotItems) {
         this.services = services;
         this.items = items;
+        writeSets = new WriteSetEvaluator(services, items);
         this.reporter = reporter;
         this.resolver = resolver;
         this.hotItems = hotItems;
@@ -168,46 +167,22 @@ final class Voter {
             loadKeys(leader, senderId, prepare, meter, unmeasuredKeys);
             return null;
         }
-        TailItems.Effect[] effects = new TailItems.Effect[operations.size()];
-        int changeCount = 0;
-        int imageBytes = 0;
-        int itemBytes = 0;
-        for (int index = 0; index < operations.size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES; index++) {
-            if (itemBytes + imageBytes > ShardStore.MAX_LOAD_BYTES) {
-                if (admitImages(prepare, imageBytes)) {
-                    appendEarlyImages(leader, operations.subList(0, index), effects);
-                    loadItems(leader, senderId, prepare, meter, true);
-                }
-                return null;
-            }
-            TailItems.Effect effect = prepare.allowedBytes() == Message.Prepare.TOO_LARGE
-                    ? TOO_LARGE
-                    : items.evaluateOperation(leader, operations.get(index));
-            if (effect == null) {
-                loadItems(leader, senderId, prepare, meter, true);
-                return null;
-            }
-            if (effect.reason().detail() != null
-                    && services.policy.checkReasonDetail(
-                                    services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes())
-                            != null) {
-                effect = new TailItems.Effect(null, Reason.THROTTLED, effect.oldItem(), effect.keyHash());
-            }
-            if (leader.hasOpenSnapshot && isBlind(operations.get(index))) {
-                itemBytes += effect.change() == null
-                        ? 0
-                        : PayloadSizes.getItemBytes(effect.change().value());
-                imageBytes += PayloadSizes.getItemBytes(effect.oldItem());
-            } else {
-                itemBytes += effect.getItemBytes();
-            }
-            effects[index] = effect;
-            changeCount += effect.change() == null ? 0 : 1;
-        }
-        if (!admitVote(leader, senderId, prepare, itemBytes) || !admitImages(prepare, imageBytes)) {
+        WriteSet writeSet = evaluatePrepare(leader, prepare);
+        if (writeSet.status == WriteSet.Status.ITEM_MISSING) {
+            loadItems(leader, senderId, prepare, meter, true);
             return null;
         }
-        boolean yes = changeCount == effects.length;
+        if (writeSet.status == WriteSet.Status.LOAD_EXCEEDED) {
+            if (admitImages(prepare, writeSet.imageBytes)) {
+                writeSets.appendEarlyImages(leader, operations, writeSet);
+                loadItems(leader, senderId, prepare, meter, true);
+            }
+            return null;
+        }
+        if (!admitVote(leader, senderId, prepare, writeSet.itemBytes) || !admitImages(prepare, writeSet.imageBytes)) {
+            return null;
+        }
+        boolean yes = writeSet.status == WriteSet.Status.ACCEPTED;
         if (!yes
                 && (hasMarkOfSameToken(leader, prepare)
                         || (!prepare.released()
@@ -220,11 +195,11 @@ final class Voter {
         }
         List<Reason> reasons = yes
                 ? List.of()
-                : Stream.of(effects).map(TailItems.Effect::reason).toList();
-        List<Integer> writeUnits = yes && meter != null ? meter.addUnits(effects) : List.of();
+                : writeSet.listReasons().stream().map(this::admitReason).toList();
+        List<Integer> writeUnits = yes && meter != null ? meter.addUnits(writeSet.effects) : List.of();
         long timestamp = yes ? assignTimestamp(leader, delegation) : TimestampClock.NO_TIMESTAMP;
         long index = yes
-                ? appendYesVote(leader, prepare.attempt(), timestamp, effects)
+                ? appendYesVote(leader, prepare, timestamp, writeSet)
                 : leader.appendCommand(
                         new Command.Vote(prepare.attempt(), reasons, timestamp, ItemChange.NO_CHANGES), true);
         Vote vote = new Vote(
@@ -234,7 +209,7 @@ final class Voter {
         vote.writerId = prepare.writerId();
         vote.noticeNodeId = prepare.noticeNodeId();
         vote.isFinal = delegation != null;
-        items.addMark(vote, yes ? effects : NO_EFFECTS, false);
+        items.addMark(vote, yes ? writeSet.effects : List.of(), false);
         vote.hotItem = hotItem;
         VoteTable.addVote(leader, prepare.attempt());
         services.reachFaultPoint("participant.afterVoteAppended");
@@ -258,27 +233,12 @@ final class Voter {
         return false;
     }
 
-    /** The old item of a blind write is read only for a snapshot, so it does not count against the transaction's limit. */
-    private static boolean isBlind(Operation operation) {
-        return !WritePrograms.readsItem(operation.program());
-    }
-
     /** Without memory, the Prepare is dropped, and is repeated. An attempt that cannot time out must not wait for it. */
     private boolean admitImages(Message.Prepare prepare, int imageBytes) {
         return imageBytes <= services.memory.getSmallWriteBytes()
                 || prepare.delegation() != null
                 || prepare.replacesVote()
                 || services.admission.checkVoteMemory(services.memory.getWriteBudget(imageBytes)) == null;
-    }
-
-    /** The old items exceed one load together, so their before-images are appended in several steps. */
-    private void appendEarlyImages(ShardLeader leader, List<Operation> operations, TailItems.Effect[] effects) {
-        for (int index = 0; index < operations.size(); index++) {
-            byte[] oldItem = effects[index].oldItem();
-            if (oldItem != null && isBlind(operations.get(index))) {
-                items.appendEarlyImage(leader, operations.get(index).key(), oldItem);
-            }
-        }
     }
 
     /** A last agent's timestamp exceeds those of the other votes, so that it is the commit timestamp. */
@@ -289,14 +249,28 @@ final class Voter {
         return leader.timestamps.assignTimestamp();
     }
 
-    private long appendYesVote(ShardLeader leader, Position attempt, long timestamp, TailItems.Effect[] effects) {
-        for (TailItems.Effect effect : effects) {
-            items.appendBeforeImage(leader, effect);
+    private WriteSet evaluatePrepare(ShardLeader leader, Message.Prepare prepare) {
+        if (prepare.allowedBytes() != Message.Prepare.TOO_LARGE) {
+            return writeSets.evaluateOperations(leader, prepare.operations());
         }
-        ByteWriter writer = leader.beginYesVote(attempt, timestamp);
-        for (TailItems.Effect effect : effects) {
-            Objects.requireNonNull(effect.change()).writeTo(writer);
-        }
+        var writeSet = new WriteSet(prepare.operations().size());
+        writeSet.status = WriteSet.Status.REJECTED;
+        writeSet.effects.addAll(Collections.nCopies(prepare.operations().size(), TOO_LARGE));
+        return writeSet;
+    }
+
+    private Reason admitReason(Reason reason) {
+        return reason.detail() != null
+                        && services.policy.checkReasonDetail(
+                                        services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes())
+                                != null
+                ? Reason.THROTTLED
+                : reason;
+    }
+
+    private long appendYesVote(ShardLeader leader, Message.Prepare prepare, long timestamp, WriteSet writeSet) {
+        writeSets.appendBeforeImages(leader, prepare.operations(), writeSet);
+        writeSet.writeChanges(leader.beginYesVote(prepare.attempt(), timestamp));
         return leader.endVote();
     }
 
@@ -322,7 +296,7 @@ final class Voter {
     }
 
     private boolean needsItem(ShardLeader leader, Operation operation) {
-        return TailItems.readsItem(leader, operation)
+        return WriteSetEvaluator.readsItem(leader, operation)
                 && !leader.isTableDropped(operation.key())
                 && items.findConflictingMark(leader, operation) == null;
     }

@@ -1,0 +1,60 @@
+package wold.transaction.participant;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.protocol.Reason;
+
+/** The result of evaluating the operations of one vote or plain write. */
+final class WriteSet {
+    enum Status {
+        /** Every operation has a change. */
+        ACCEPTED,
+        /** An operation has a reason, or the items exceed a transaction's size limit. */
+        REJECTED,
+        /** The item of the first operation without an effect must be loaded. */
+        ITEM_MISSING,
+        /** The old items exceed one load together, so the evaluation has stopped early. */
+        LOAD_EXCEEDED
+    }
+
+    /** Exactly one of {@code change} and a reason other than NONE. */
+    record Effect(@Nullable ItemChange change, Reason reason, byte @Nullable [] oldItem, int keyHash) {
+        int getNewItemBytes() {
+            return change == null ? 0 : PayloadSizes.getItemBytes(change.value());
+        }
+    }
+
+    /** One for each evaluated operation, in order. In an accepted set, the rows that are derived from them follow. */
+    final List<Effect> effects;
+
+    Status status = Status.ACCEPTED;
+    /** What counts against the transaction's size limit. */
+    int itemBytes;
+    /** The old items of blind writes, which are read only for a snapshot. */
+    int imageBytes;
+
+    WriteSet(int operationCount) {
+        effects = new ArrayList<>(operationCount);
+    }
+
+    ItemChange getChange(int index) {
+        return Objects.requireNonNull(effects.get(index).change);
+    }
+
+    /** For a rejected set. */
+    List<Reason> listReasons() {
+        return effects.stream().map(Effect::reason).toList();
+    }
+
+    ByteWriter writeChanges(ByteWriter writer) {
+        for (int index = 0; index < effects.size(); index++) {
+            getChange(index).writeTo(writer);
+        }
+        return writer;
+    }
+}

@@ -1,0 +1,166 @@
+package wold.transaction.participant;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.expression.Evaluation;
+import wold.expression.WriteEvaluator;
+import wold.expression.WritePrograms;
+import wold.runtime.ShardStore;
+import wold.time.TimerWheel;
+import wold.transaction.contention.ContentionTracker.Contention;
+import wold.transaction.loop.LoopServices;
+import wold.transaction.participant.ItemMarks.Item;
+import wold.transaction.participant.WriteSet.Effect;
+import wold.transaction.participant.WriteSet.Status;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.protocol.Reason;
+import wold.transaction.replica.LeaderLog;
+import wold.transaction.replica.ShardLeader;
+import wold.transaction.replica.TailTokens;
+import wold.transaction.support.RequestMemory;
+
+/** Evaluates the operations of votes and plain writes against a leader's tail state. */
+@SuppressWarnings("ReferenceEquality")
+final class WriteSetEvaluator {
+    private final LoopServices services;
+    private final TailItems items;
+    private final RequestMemory memory;
+    private final TimerWheel timers;
+    private final WriteEvaluator evaluator = new WriteEvaluator();
+
+    WriteSetEvaluator(LoopServices services, TailItems items) {
+        this.services = services;
+        this.items = items;
+        memory = services.memory;
+        timers = services.timers;
+    }
+
+    /** Changes no log or mark. */
+    WriteSet evaluateOperations(ShardLeader leader, List<Operation> operations) {
+        var writeSet = new WriteSet(operations.size());
+        for (int index = 0; index < operations.size(); index++) {
+            if (writeSet.itemBytes > RequestMemory.MAX_TRANSACTION_BYTES) {
+                writeSet.status = Status.REJECTED;
+                break;
+            }
+            if (writeSet.itemBytes + writeSet.imageBytes > ShardStore.MAX_LOAD_BYTES) {
+                writeSet.status = Status.LOAD_EXCEEDED;
+                break;
+            }
+            Operation operation = operations.get(index);
+            Effect effect = evaluateOperation(leader, operation);
+            if (effect == null) {
+                writeSet.status = Status.ITEM_MISSING;
+                break;
+            }
+            int oldItemBytes = PayloadSizes.getItemBytes(effect.oldItem());
+            if (isBlind(operation)) {
+                writeSet.itemBytes += effect.getNewItemBytes();
+                writeSet.imageBytes += oldItemBytes;
+            } else {
+                writeSet.itemBytes += Math.max(oldItemBytes, effect.getNewItemBytes());
+            }
+            writeSet.effects.add(effect);
+            if (effect.change() == null) {
+                writeSet.status = Status.REJECTED;
+            }
+        }
+        return writeSet;
+    }
+
+    /** The old item of a blind write does not count against the transaction's size limit. */
+    static boolean isBlind(Operation operation) {
+        return !WritePrograms.readsItem(operation.program());
+    }
+
+    static boolean readsItem(ShardLeader leader, Operation operation) {
+        return WritePrograms.readsItem(operation.program())
+                || (leader.hasOpenSnapshot && !leader.snapshot.hasEarlyImage(operation.key()));
+    }
+
+    /** Returns a lower bound of the key and item bytes of {@code operation}, without evaluating it. */
+    int getKnownBytes(ShardLeader leader, Operation operation) {
+        return operation.key().length
+                + (readsItem(leader, operation) ? items.getKnownBytes(leader, operation.key()) : 0);
+    }
+
+    /** Must precede the entry that holds the changes of {@code writeSet}. It appends nothing unless a snapshot is open. */
+    void appendBeforeImages(ShardLeader leader, List<Operation> operations, WriteSet writeSet) {
+        for (int index = 0; leader.hasOpenSnapshot && index < operations.size(); index++) {
+            Effect effect = writeSet.effects.get(index);
+            if (effect.change() != null && effect.change().isWrite()) {
+                leader.snapshot.appendBeforeImage(effect.change().key(), effect.oldItem());
+                reserveImageMemory(leader, PayloadSizes.getItemBytes(effect.oldItem()));
+            }
+        }
+    }
+
+    /** For {@link Status#LOAD_EXCEEDED}: the before-images are appended in several steps. */
+    void appendEarlyImages(ShardLeader leader, List<Operation> operations, WriteSet writeSet) {
+        for (int index = 0; index < writeSet.effects.size(); index++) {
+            byte[] oldItem = writeSet.effects.get(index).oldItem();
+            if (oldItem != null && isBlind(operations.get(index))) {
+                leader.snapshot.appendEarlyImage(operations.get(index).key(), oldItem);
+                reserveImageMemory(leader, PayloadSizes.getItemBytes(oldItem));
+            }
+        }
+    }
+
+    /** Returns null if the item must be loaded first. */
+    private @Nullable Effect evaluateOperation(ShardLeader leader, Operation operation) {
+        byte[] key = operation.key();
+        if (leader.isTableDropped(key)) {
+            return new Effect(null, Reason.TABLE_DELETED, null, 0);
+        }
+        int hash = items.hashKey(key);
+        Item item = ItemMarks.findItem(leader.marks, key, hash);
+        if (items.findConflictingMark(leader, operation, hash, item) != null || applyReservation(operation)) {
+            return new Effect(null, Reason.CONFLICT, null, hash);
+        }
+        byte[] value = readsItem(leader, operation) ? items.getValue(leader, key, item) : null;
+        if (value == ShardStore.NOT_CACHED) {
+            return null;
+        }
+        return switch (evaluator.evaluate(operation.program(), value)) {
+            case Evaluation.Write write ->
+                new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value, hash);
+            case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value, hash);
+            case Evaluation.ConditionFailed failed ->
+                new Effect(
+                        null,
+                        TailTokens.canRecordItem(services, failed.oldItem())
+                                ? new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem())
+                                : Reason.THROTTLED,
+                        value,
+                        hash);
+            case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value, hash);
+        };
+    }
+
+    /** Returns whether a reservation for a writer rejects {@code operation}. A write ends the reservation. */
+    private boolean applyReservation(Operation operation) {
+        Contention hotItem = services.conflictModes.isPipelined(operation.key())
+                ? services.contention.findHotItem(operation.key())
+                : null;
+        if (hotItem != null && WritePrograms.isWrite(operation.program())) {
+            hotItem.pipelined.endReservation();
+        }
+        return hotItem != null && hotItem.pipelined.isReserved(services.timers.getNowMillis());
+    }
+
+    private void reserveImageMemory(ShardLeader leader, int imageBytes) {
+        if (imageBytes > memory.getSmallWriteBytes()) {
+            long index = leader.getTailPosition().index();
+            memory.reserveWrite(imageBytes);
+            timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> {
+                boolean isFinished = !leader.isServing() || leader.isApplied(index);
+                if (isFinished) {
+                    memory.releaseWrite(imageBytes);
+                }
+                return isFinished;
+            });
+        }
+    }
+}
