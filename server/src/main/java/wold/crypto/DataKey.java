@@ -1,6 +1,7 @@
 package wold.crypto;
 
 import java.nio.ByteBuffer;
+import java.util.random.RandomGenerator;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -11,6 +12,12 @@ public record DataKey(int version, byte[] secret) {
 
     /** The key of the files that precede a data directory's first keyring. */
     public static final DataKey INITIAL = new DataKey(0, new byte[0]);
+
+    public static DataKey generateKey(int version, RandomGenerator random) {
+        byte[] secret = new byte[SECRET_BYTES];
+        random.nextBytes(secret);
+        return new DataKey(version, secret);
+    }
 
     public boolean isEncrypting() {
         return secret.length > 0;

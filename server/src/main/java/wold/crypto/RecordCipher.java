@@ -36,6 +36,7 @@ public final class RecordCipher {
     private final RandomGenerator random;
     private final Map<Salt, SecretKey> aesKeyBySalt = new ConcurrentHashMap<>();
     private final List<Map.Entry<String, IntSupplier>> keyHolders = new CopyOnWriteArrayList<>();
+    private final List<IntSupplier> rewriters = new CopyOnWriteArrayList<>();
     private volatile List<DataKey> keys;
     private @Nullable Salt currentSalt;
     private int recordCount;
@@ -74,6 +75,15 @@ public final class RecordCipher {
      */
     public void addKeyHolder(String name, IntSupplier oldestKeyVersion) {
         keyHolders.add(Map.entry(name, oldestKeyVersion));
+    }
+
+    /** Like {@link #addKeyHolder}, for files that the caller rewrites soon after each new key. A rotation waits for them. */
+    public void addRewriter(IntSupplier oldestKeyVersion) {
+        rewriters.add(oldestKeyVersion);
+    }
+
+    public boolean hasOutdatedRewriter() {
+        return rewriters.stream().anyMatch(rewriter -> rewriter.getAsInt() < getKeyVersion());
     }
 
     /** Returns the oldest key version of each holder, by its name. */

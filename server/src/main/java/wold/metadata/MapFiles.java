@@ -1,7 +1,9 @@
 package wold.metadata;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -9,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
+import wold.crypto.RecordCipher;
 import wold.item.Digest;
 import wold.runtime.Disk;
 import wold.runtime.StorageException;
@@ -24,19 +27,33 @@ public final class MapFiles {
     /** The first byte of a file with a checksum. A file of release 0.1.0 starts with the map's length, which is positive. */
     private static final int CHECKSUM_MARKER = 0;
 
+    /** The start of a file of data format 4. Earlier formats would read it as an empty map. */
+    private static final byte[] SEALED_MARKER = {CHECKSUM_MARKER, 0};
+
+    private static final long RECORD_CONTEXT = -1;
+
     private final Disk disk;
     private final Executor executor;
+    private final RecordCipher cipher;
+
+    /** A lower bound of the key version of each file. */
+    private final AtomicIntegerArray keyVersions =
+            new AtomicIntegerArray(new int[] {Integer.MAX_VALUE, Integer.MAX_VALUE});
+
     private final AtomicReference<byte @Nullable []> unsavedMap = new AtomicReference<>();
     private final AtomicReference<byte @Nullable []> failedMap = new AtomicReference<>();
+    private byte @Nullable [] savedMap;
     private boolean isFailing;
     private int nextFileIndex;
 
     private record StoredMap(ClusterMap map, byte[] encoded) {}
 
     /** {@code executor} runs one task at a time, beside the loops. */
-    public MapFiles(Disk disk, Executor executor) {
+    public MapFiles(Disk disk, RecordCipher cipher, Executor executor) {
+        this.cipher = cipher;
         this.disk = disk;
         this.executor = executor;
+        cipher.addRewriter(this::getOldestKeyVersion);
     }
 
     /** Returns the encoding of the newest intact map, or of {@code bootstrapMap}. Blocks. */
@@ -44,7 +61,7 @@ public final class MapFiles {
         byte[] newestEncoded = null;
         ClusterMap newest = bootstrapMap;
         for (int fileIndex = 0; fileIndex < 2; fileIndex++) {
-            StoredMap stored = readFile(NAME_PREFIX + fileIndex);
+            StoredMap stored = readFile(fileIndex);
             if (stored == null) {
                 continue;
             }
@@ -69,7 +86,8 @@ public final class MapFiles {
                                 + ". Restore it, and replace the key with `wold key add` and `wold key revoke`");
             }
         }
-        return newestEncoded == null ? ClusterMapCodec.encode(bootstrapMap) : newestEncoded;
+        savedMap = newestEncoded == null ? ClusterMapCodec.encode(bootstrapMap) : newestEncoded;
+        return savedMap;
     }
 
     /** Starts to store a map. It replaces one that still waits. */
@@ -79,21 +97,31 @@ public final class MapFiles {
         }
     }
 
-    /** Writes the map again if its last write failed. */
+    /** Writes the map again if its last write failed, or a file predates the current key. */
     void retrySave() {
-        if (failedMap.get() != null && unsavedMap.get() == null) {
+        if ((failedMap.get() != null || hasOutdatedFile()) && unsavedMap.get() == null) {
             executor.execute(this::writeFile);
         }
     }
 
-    private @Nullable StoredMap readFile(String name) {
+    private int getOldestKeyVersion() {
+        return Math.min(keyVersions.get(0), keyVersions.get(1));
+    }
+
+    private boolean hasOutdatedFile() {
+        return getOldestKeyVersion() < cipher.getKeyVersion();
+    }
+
+    private @Nullable StoredMap readFile(int fileIndex) {
+        String name = NAME_PREFIX + fileIndex;
         if (!disk.listFiles().contains(name)) {
             return null;
         }
+        keyVersions.set(fileIndex, 0);
         try (Disk.File file = disk.openFile(name)) {
             byte[] content = new byte[Math.toIntExact(file.getSize())];
             file.read(ByteBuffer.wrap(content), 0);
-            byte[] encoded = extractMap(content);
+            byte[] encoded = extractMap(content, fileIndex);
             return new StoredMap(ClusterMapCodec.decode(encoded), encoded);
         } catch (DecodingException | StorageException e) {
             if (e instanceof StorageException failure && failure.getKind() != StorageException.Kind.CORRUPT) {
@@ -106,8 +134,22 @@ public final class MapFiles {
     }
 
     /** A torn write can leave intact sections of two versions, so their own checksums do not suffice. */
-    private static byte[] extractMap(byte[] content) {
+    private byte[] extractMap(byte[] content, int fileIndex) {
         var reader = new ByteReader(content);
+        if (Arrays.mismatch(content, SEALED_MARKER) == SEALED_MARKER.length) {
+            reader.skip(SEALED_MARKER.length);
+            byte[] record = reader.readBytes();
+            byte[] plaintext = cipher.openCopy(record, RECORD_CONTEXT);
+            if (plaintext == null) {
+                throw new DecodingException("the cluster map of byteCount=" + record.length + " fails authentication");
+            }
+            // A crash before the truncation leaves the end of an earlier map.
+            keyVersions.set(fileIndex, reader.hasRemaining() ? 0 : RecordCipher.readKeyVersion(record, 0));
+            return plaintext;
+        }
+        if (!cipher.acceptsUnsealedFiles()) {
+            throw new DecodingException("the cluster map is not sealed");
+        }
         if (reader.readByte() != CHECKSUM_MARKER) {
             return new ByteReader(content).readBytes();
         }
@@ -126,15 +168,28 @@ public final class MapFiles {
         byte[] retriedMap = failedMap.getAndSet(null);
         byte[] newMap = unsavedMap.getAndSet(null);
         byte[] encoded = newMap == null ? retriedMap : newMap;
+        if (encoded == null && hasOutdatedFile()) {
+            encoded = savedMap;
+        }
         if (encoded == null) {
             return;
         }
         String name = NAME_PREFIX + nextFileIndex;
-        ByteWriter content =
-                new ByteWriter(0).writeByte(CHECKSUM_MARKER).writeBytes(encoded).writeLong(computeChecksum(encoded));
+        byte[] record = cipher.sealCopy(encoded, RECORD_CONTEXT);
+        int keyVersion = RecordCipher.readKeyVersion(record, 0);
+        keyVersions.accumulateAndGet(nextFileIndex, keyVersion, Math::min);
+        ByteWriter content = new ByteWriter(0)
+                .writeRaw(SEALED_MARKER, 0, SEALED_MARKER.length)
+                .writeBytes(record);
         try (Disk.File file = disk.openFile(name)) {
             file.write(ByteBuffer.wrap(content.toByteArray()), 0);
             file.sync();
+            if (file.getSize() > content.getLength()) {
+                file.truncate(content.getLength());
+                file.sync();
+            }
+            keyVersions.set(nextFileIndex, keyVersion);
+            savedMap = encoded;
             nextFileIndex = 1 - nextFileIndex;
             isFailing = false;
         } catch (StorageException e) {

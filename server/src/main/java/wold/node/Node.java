@@ -26,6 +26,7 @@ import wold.raft.recovery.ResetResult;
 import wold.raft.recovery.RollbackDetector;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
+import wold.storage.KeyRotation;
 import wold.storage.NodeStorage;
 import wold.time.Clock;
 import wold.transaction.loop.Watermarks;
@@ -54,8 +55,10 @@ public final class Node implements AutoCloseable {
         transport = new Transport(environment.loops(), environment.network(), settings.transport());
         String clusterId = HexFormat.of().toHexDigits(bootstrapMap.clusterId());
         storage = NodeStorage.open(environment.storage(), settings.storage(), clusterId, environment.loops());
-        MapFiles files =
-                new MapFiles(environment.storage().disk(), environment.storage().maintenanceExecutor());
+        MapFiles files = new MapFiles(
+                environment.storage().disk(),
+                storage.getCipher(),
+                environment.storage().maintenanceExecutor());
         cache = new MapCache(bootstrapMap, identity.seeds(), files, environment.network());
         // The operator of a new node needs its status most when it reaches no peer.
         if (IntStream.range(0, getRanges().getGroupCount())
@@ -90,6 +93,10 @@ public final class Node implements AutoCloseable {
 
     public NodeLoop getLoop(int loopIndex) {
         return loops.get(loopIndex);
+    }
+
+    public KeyRotation getKeyRotation() {
+        return storage.getKeyRotation();
     }
 
     /** Returns the receiver of inbound frames. */
@@ -198,7 +205,8 @@ public final class Node implements AutoCloseable {
         return getMap().topology().getRanges();
     }
 
-    private <T> CompletableFuture<List<T>> queryLoops(Function<NodeLoop, T> query) {
+    /** Runs {@code query} on each loop. Any thread may call it. */
+    public <T> CompletableFuture<List<T>> queryLoops(Function<NodeLoop, T> query) {
         List<CompletableFuture<T>> results = new ArrayList<>();
         for (NodeLoop loop : loops) {
             var result = new CompletableFuture<T>();

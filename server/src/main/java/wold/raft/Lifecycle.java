@@ -231,8 +231,11 @@ public final class Lifecycle {
             group.storage.writePinState(group.storage.getPinState());
         }
         RaftLog log = group.log;
-        long previousIndex =
-                group.isReady() ? log.findSpanStart(group.getAppliedIndex(), maxAppliedBytes) : log.getBaseIndex();
+        long previousIndex = group.isReady()
+                ? Math.max(
+                        log.findSpanStart(group.getAppliedIndex(), maxAppliedBytes),
+                        Math.min(group.getAppliedIndex(), group.spilledLog.getPurgedIndex()))
+                : log.getBaseIndex();
         long endIndex = group.getLeader() != null ? group.getLeader().getWrittenIndex() : log.getLastIndex();
         if (endIndex > 0) {
             group.storage.writeEntriesInParts(previousIndex, endIndex, loop.settings.maxAppendBytes());

@@ -336,6 +336,14 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     @Override
+    public void preparePurge() {
+        for (RaftGroup group : groups) {
+            group.spilledLog.setPurgedIndex(group.getAppliedIndex());
+            group.spilledLog.discardSpans();
+        }
+    }
+
+    @Override
     public void prepareCheckpoint() {
         for (RaftGroup group : groups) {
             group.lifecycle.prepareCheckpoint(getLogShareBytes() / CHECKPOINT_LOG_DIVISOR);

@@ -127,7 +127,7 @@ public final class RaftLoop {
         this.outbox = outbox;
         this.peerStatus = peerStatus;
         this.storage = storage;
-        this.spillRing = new SpillRing(storage.getScratchFile(), settings.maxLogBytes());
+        this.spillRing = new SpillRing(storage.getScratchFile(), storage.getCipher(), settings.maxLogBytes());
         this.witness = witness;
         this.rollbackDetector = rollbackDetector;
         this.placement = placement;

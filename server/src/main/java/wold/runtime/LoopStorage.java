@@ -113,5 +113,8 @@ public interface LoopStorage {
          * records from before this call can then be deleted.
          */
         void prepareCheckpoint();
+
+        /** A key rotation starts. The listener empties the scratch file, and never again writes a record that it has applied. */
+        default void preparePurge() {}
     }
 }

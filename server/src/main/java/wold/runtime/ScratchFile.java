@@ -10,6 +10,7 @@ public interface ScratchFile {
     /** Omits the reserve below which the node refuses writes. */
     long getFreeDiskBytes();
 
+    /** {@code bytes} are one sealed record. */
     void writeBytes(long offset, byte[] bytes, Runnable onWritten);
 
     void readBytes(long offset, int length, Consumer<byte[]> onRead);

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.runtime.LoopContext;
 import wold.runtime.ScratchFile;
@@ -15,12 +16,16 @@ import wold.storage.environment.StorageContext;
 final class DiskScratchFile implements ScratchFile {
     private static final Logger LOG = LoggerFactory.getLogger(DiskScratchFile.class);
     private static final String NAME_PREFIX = "scratch-";
+    private static final int NO_FILE = Integer.MAX_VALUE;
 
     private final StorageContext context;
     private final Disk disk;
     private final LoopContext loop;
     private final String name;
     private Disk.@Nullable File file;
+
+    /** A lower bound of the key versions in the file. */
+    private volatile int keyVersion = NO_FILE;
 
     /** Blocks. The file of loop 0 deletes those of an earlier process, whose loop count may differ. */
     DiskScratchFile(StorageContext context, LoopContext loop) {
@@ -44,6 +49,7 @@ final class DiskScratchFile implements ScratchFile {
     public void writeBytes(long offset, byte[] bytes, Runnable onWritten) {
         submitOperation(
                 () -> {
+                    keyVersion = Math.min(keyVersion, RecordCipher.readKeyVersion(bytes, 0));
                     if (file == null) {
                         file = disk.openFile(name);
                     }
@@ -69,9 +75,20 @@ final class DiskScratchFile implements ScratchFile {
         submitOperation(
                 () -> {
                     closeFile();
+                    keyVersion = NO_FILE;
                     disk.deleteFile(name);
                 },
                 () -> {});
+    }
+
+    /** Any thread may call it. */
+    boolean isInUse() {
+        return keyVersion != NO_FILE;
+    }
+
+    /** Any thread may call it. */
+    boolean isOutdated() {
+        return keyVersion < context.getCipher().getKeyVersion();
     }
 
     /** Also called once the executors have stopped. */

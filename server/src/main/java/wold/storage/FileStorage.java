@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Marker;
 import wold.runtime.PriorityTask;
+import wold.storage.environment.EncryptionSettings;
 import wold.storage.environment.StorageEnvironment;
-import wold.storage.environment.StorageSettings;
 import wold.storage.file.AnonymousMemory;
 import wold.storage.file.FileDisk;
 import wold.storage.file.Libc;
@@ -42,7 +42,7 @@ public final class FileStorage {
     public static StorageEnvironment createEnvironment(
             Path dataDirectory,
             Path markerFile,
-            StorageSettings settings,
+            EncryptionSettings encryption,
             LongSupplier syncIntervalNanos,
             Thread.UncaughtExceptionHandler onFailure) {
         Libc.limitFreeMemory();
@@ -70,6 +70,7 @@ public final class FileStorage {
         return new StorageEnvironment(
                 disk,
                 marker,
+                encryption,
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
                 AnonymousMemory::prefaultMemory,
                 new PacedExecutor(log, syncIntervalNanos),

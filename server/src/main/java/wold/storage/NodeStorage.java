@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import wold.crypto.RecordCipher;
 import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -14,6 +15,7 @@ import wold.storage.checkpoint.Checkpointer;
 import wold.storage.checkpoint.InstallCommitter;
 import wold.storage.checkpoint.RecoveredDisk;
 import wold.storage.environment.DiskMonitor;
+import wold.storage.environment.Keyring;
 import wold.storage.environment.StallDetectingDisk;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageEnvironment;
@@ -34,6 +36,7 @@ public final class NodeStorage implements AutoCloseable {
     private final Checkpointer checkpointer;
     private final InstallCommitter committer;
     private final List<StorageLoop> loops;
+    private final KeyRotation keyRotation;
     private final AtomicBoolean isPolling = new AtomicBoolean();
     private final AtomicBoolean isCreatingSpare = new AtomicBoolean();
     private final AtomicBoolean isDeletingSpare = new AtomicBoolean();
@@ -66,6 +69,7 @@ public final class NodeStorage implements AutoCloseable {
                         stallDetector,
                         new LoopRows(context, loop, disk.engine(), filter, pool, prefaulter, snapshotBudget)))
                 .toList();
+        this.keyRotation = new KeyRotation(context, disk, checkpointer, loops);
         this.filterStore = new KeyFilterStore(context, disk.engine(), filter);
     }
 
@@ -73,7 +77,7 @@ public final class NodeStorage implements AutoCloseable {
      * Verifies the disk and settles its identity. Blocks, and is called before the loops run. The result owns
      * {@code environment}.
      *
-     * @throws IllegalStateException if the disk belongs to another node or cluster, has another format version, or
+     * @throws IllegalStateException if the disk belongs to another node or cluster, has another format version or master key, or
      *     holds more log than a lowered memory setting can replay
      */
     public static NodeStorage open(
@@ -85,7 +89,8 @@ public final class NodeStorage implements AutoCloseable {
                 settings,
                 first.clock(),
                 first.faults(),
-                new DiskMonitor(stallDetector));
+                new DiskMonitor(stallDetector),
+                new Keyring(stallDetector, environment.encryption(), first.faults()));
         try {
             return new NodeStorage(context, RecoveredDisk.open(context, clusterId, first), stallDetector, loops);
         } catch (RuntimeException e) {
@@ -93,6 +98,14 @@ public final class NodeStorage implements AutoCloseable {
             environment.disk().close();
             throw e;
         }
+    }
+
+    public RecordCipher getCipher() {
+        return context.getCipher();
+    }
+
+    public KeyRotation getKeyRotation() {
+        return keyRotation;
     }
 
     public DiskTrust getDiskTrust() {
@@ -124,8 +137,10 @@ public final class NodeStorage implements AutoCloseable {
         long nowNanos = context.clock().getNanos();
         disk.engine().tick(nowNanos);
         filterStore.tick(nowNanos);
+        keyRotation.tick(nowNanos);
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + DISK_POLL_INTERVAL_NANOS;
+            keyRotation.startIfDue();
             stallDetector.pollOperations(DISK_POLL_INTERVAL_NANOS);
             submitExclusiveTask(isPolling, context.environment().maintenanceExecutor(), context.monitor()::pollDisk);
             if (checkpointer.getReservePercent() < LoopStorage.LOW_RESERVE_PERCENT) {

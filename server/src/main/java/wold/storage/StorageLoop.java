@@ -9,6 +9,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.crypto.RecordCipher;
 import wold.node.process.Listener;
 import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
@@ -191,6 +192,11 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     }
 
     @Override
+    public RecordCipher getCipher() {
+        return rows.context.getCipher();
+    }
+
+    @Override
     public ScratchFile getScratchFile() {
         return scratchFile;
     }
@@ -240,6 +246,11 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     @Override
     public long getLoadDelayNanos() {
         return loader.getDelayNanos();
+    }
+
+    /** Any thread may call it. */
+    void requestPurge() {
+        loop.executor().execute(() -> Objects.requireNonNull(listener).preparePurge());
     }
 
     @Override

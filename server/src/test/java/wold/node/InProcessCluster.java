@@ -28,6 +28,7 @@ import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.storage.FileStorage;
+import wold.storage.environment.EncryptionSettings;
 import wold.time.Clock;
 
 /** Nodes with real storage and threads, whose network is a method call. */
@@ -129,7 +130,7 @@ final class InProcessCluster implements AutoCloseable {
             var storage = FileStorage.createEnvironment(
                     directory.resolve(member.name()),
                     directory.resolve(member.name() + ".marker"),
-                    SETTINGS.storage(),
+                    EncryptionSettings.PLAINTEXT,
                     () -> 0,
                     (_, cause) -> failure.completeExceptionally(cause));
             node = new Node(

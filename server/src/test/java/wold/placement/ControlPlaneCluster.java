@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.crypto.RecordCipher;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.ControlMessage;
@@ -196,7 +197,10 @@ final class ControlPlaneCluster implements Clock {
                     new SplittableRandom(self.id()),
                     ControlPlaneCluster.this::runLater,
                     FaultInjector.NONE);
-            var files = new MapFiles(diskByNodeId.computeIfAbsent(self.id(), _ -> new FakeDisk()), Runnable::run);
+            var files = new MapFiles(
+                    diskByNodeId.computeIfAbsent(self.id(), _ -> new FakeDisk()),
+                    RecordCipher.createPlaintextCipher(),
+                    Runnable::run);
             var cache = new MapCache(bootstrapMap, seeds, files, this);
             var router = new ShardRouter(
                     self, cache.getMap().topology(), clock, this::isSuspected, this::getRoundTripNanos, this);

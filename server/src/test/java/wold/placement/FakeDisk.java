@@ -48,7 +48,7 @@ final class FakeDisk implements Disk {
 
             @Override
             public void truncate(long size) {
-                throw new UnsupportedOperationException();
+                contentByName.put(name, Arrays.copyOf(contentByName.get(name), (int) size));
             }
 
             @Override

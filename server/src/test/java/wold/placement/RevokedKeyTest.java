@@ -14,6 +14,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import wold.catalog.Catalog;
 import wold.codec.ByteWriter;
+import wold.crypto.RecordCipher;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.ClusterMapCodec;
@@ -108,7 +109,7 @@ class RevokedKeyTest {
                 callback -> catalog.createTable(CatalogTest.createDefinition("events", false, null), callback));
         ClusterMap edited = ClusterMap.createBootstrap(
                 Topologies.createTopology(2, 8, 3), new AccessKey("initial", "edited", true, true));
-        var files = new MapFiles(cluster.diskByNodeId.get(6), Runnable::run);
+        var files = new MapFiles(cluster.diskByNodeId.get(6), RecordCipher.createPlaintextCipher(), Runnable::run);
 
         assertThatThrownBy(() -> new MapCache(edited, List.of(), files, null))
                 .hasMessageContaining("secret_access_key");

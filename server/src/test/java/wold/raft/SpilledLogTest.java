@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wold.codec.ByteWriter;
+import wold.crypto.RecordCipher;
 import wold.raft.log.RaftLog;
 import wold.raft.log.SpillRing;
 import wold.raft.log.SpilledLog;
@@ -71,7 +72,8 @@ class SpilledLogTest {
         for (int count = 0; count < 20; count++) {
             log.appendEntry(1, RaftLog.COMMAND, new ByteWriter(0).writeBytes(new byte[90]));
         }
-        var spilledLog = new SpilledLog(new SpillRing(new FakeScratchFile(_ -> {}), 600), log);
+        var spilledLog = new SpilledLog(
+                new SpillRing(new FakeScratchFile(_ -> {}), RecordCipher.createPlaintextCipher(), 600), log);
 
         assertThat(spilledLog.spillThrough(20, 100)).isFalse();
         assertThat(log.getBaseIndex()).isBetween(1L, 19L);

@@ -20,6 +20,7 @@ import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
+import wold.storage.environment.EncryptionSettings;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
 import wold.time.Clock;
@@ -89,7 +90,7 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
         StorageEnvironment environment = FileStorage.createEnvironment(
                 root,
                 root.resolve("marker"),
-                SETTINGS,
+                EncryptionSettings.PLAINTEXT,
                 () -> 0,
                 (_, failure) -> tasks.add(() -> {
                     throw new AssertionError(failure);

@@ -14,12 +14,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import wold.codec.ByteReader;
+import wold.crypto.MasterKey;
 import wold.runtime.KeyRange;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Row;
 import wold.runtime.ShardStore;
 import wold.storage.engine.Engine;
+import wold.storage.environment.EncryptionSettings;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.environment.StorageSettings;
 import wold.storage.file.FileDisk;
@@ -37,6 +39,7 @@ public final class StorageTestNode implements AutoCloseable, Clock {
     final NodeStorage storage;
     final List<Row> replayedRecords = new ArrayList<>();
     String crashPoint = "";
+    long wallMillis;
     Runnable onCheckpoint = () -> {};
 
     private final SplittableRandom random;
@@ -63,6 +66,21 @@ public final class StorageTestNode implements AutoCloseable, Clock {
             int loopCount,
             long seed,
             Consumer<FaultyDisk> prepareDisk) {
+        this(root, settings, clusterId, loopCount, seed, prepareDisk, List.of());
+    }
+
+    StorageTestNode(Path root, long seed, List<MasterKey> masterKeys) {
+        this(root, SETTINGS, "cluster", 1, seed, _ -> {}, masterKeys);
+    }
+
+    private StorageTestNode(
+            Path root,
+            StorageSettings settings,
+            String clusterId,
+            int loopCount,
+            long seed,
+            Consumer<FaultyDisk> prepareDisk,
+            List<MasterKey> masterKeys) {
         random = new SplittableRandom(seed);
         writtenBatches = new long[loopCount];
         syncedBatches = new long[loopCount];
@@ -76,6 +94,8 @@ public final class StorageTestNode implements AutoCloseable, Clock {
         StorageEnvironment environment = new StorageEnvironment(
                 disk,
                 MappedMarker.open(root.resolve("marker"), Arena.ofAuto()),
+                new EncryptionSettings(
+                        masterKeys, new SplittableRandom(seed), EncryptionSettings.DEFAULT_ROTATION_INTERVAL_MILLIS),
                 byteCount -> MemorySegment.ofArray(new byte[(int) byteCount]),
                 _ -> {},
                 createExecutor(),
@@ -96,7 +116,7 @@ public final class StorageTestNode implements AutoCloseable, Clock {
 
     @Override
     public long getWallMillis() {
-        return 0;
+        return wallMillis;
     }
 
     public LoopStorage getLoop(int shard) {

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import wold.storage.environment.EncryptionSettings;
 import wold.storage.environment.StorageEnvironment;
 
 class ThreadPriorityTest {
@@ -21,7 +22,7 @@ class ThreadPriorityTest {
             return status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16];
         };
         StorageEnvironment environment = FileStorage.createEnvironment(
-                root.resolve("data"), root.resolve("marker"), StorageTestNode.SETTINGS, () -> 0, (_, _) -> {});
+                root.resolve("data"), root.resolve("marker"), EncryptionSettings.PLAINTEXT, () -> 0, (_, _) -> {});
         try {
             for (Executor executor :
                     List.of(environment.logExecutor(), environment.maintenanceExecutor(), environment.readExecutor())) {

@@ -58,6 +58,9 @@ final class SeedRunner {
         scheduler.printTrace(() -> plan + "\n" + settings + "\n" + ranges);
         simulation = new Simulation(scheduler, settings, ranges);
         cluster = simulation.cluster;
+        if (seed % 3 == 0) {
+            cluster.keyRotationMillis = 2000L << Math.floorMod(seed, 4);
+        }
         cluster.network.hasDuplicates = plan.hasDuplicates();
         cluster.network.inSiteDelayNanos = scheduler.drawElement(List.of(0L, 0L, 0L, 2L, 8L)) * Scheduler.MILLISECOND;
     }

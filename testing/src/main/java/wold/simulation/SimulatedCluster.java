@@ -56,6 +56,9 @@ public final class SimulatedCluster {
     /** The {@code cluster_id} of the configuration. */
     public String clusterId = "simulation";
 
+    /** Applies to the processes that start from now on. */
+    public long keyRotationMillis = Long.MAX_VALUE;
+
     public final TimestampChecker timestamps = new TimestampChecker();
 
     /** The latest time that a process has read from its wall clock. */

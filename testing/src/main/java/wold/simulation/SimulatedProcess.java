@@ -77,6 +77,7 @@ public final class SimulatedProcess {
         var storage = new StorageEnvironment(
                 machine.disk,
                 machine.marker,
+                SimulatedKeys.createSettings(cluster, machine),
                 byteCount -> MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]),
                 _ -> {},
                 new SerialExecutor(() -> 0),

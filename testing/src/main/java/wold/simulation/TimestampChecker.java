@@ -21,6 +21,7 @@ public final class TimestampChecker {
     private final Map<Position, Long> timestampByAttempt = new HashMap<>();
     private final Map<ByteBuffer, ItemHistory> historyByKey = new HashMap<>();
     private final Map<Integer, Long> publishedTimestampByShard = new HashMap<>();
+    private final Map<Integer, Integer> generationByShard = new HashMap<>();
     private long highestTimestamp = NO_TIMESTAMP;
 
     private static final class ItemHistory {
@@ -36,6 +37,11 @@ public final class TimestampChecker {
     /** Returns the commits that have written {@code key}, in log order and without their changes. */
     public List<Commit> listWrites(byte[] key) {
         return List.copyOf(getHistory(key).writes);
+    }
+
+    /** The reset can commit entries of a deposed leader, which have no order relative to the history that it loses. */
+    public void recordReset(int shard, int generation) {
+        generationByShard.put(shard, generation);
     }
 
     CommitListener createListener(int shard) {
@@ -85,7 +91,8 @@ public final class TimestampChecker {
         // A recovery can lose the entry that installed a surviving vote, which is then installed again.
         boolean isRepeated = otherTimestamp != null
                 && TimestampClock.getGeneration(commit.timestamp()) < Generations.getGeneration(commit.term());
-        if (!isRepeated) {
+        if (!isRepeated
+                && TimestampClock.getGeneration(commit.timestamp()) >= generationByShard.getOrDefault(shard, 0)) {
             checkExceeds(
                     shard,
                     commit,

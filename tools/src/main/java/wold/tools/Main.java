@@ -21,6 +21,8 @@ import wold.tools.command.SiteCommand;
 import wold.tools.command.StatusPageCommand;
 import wold.tools.command.TableCommand;
 import wold.tools.command.TransactionCommand;
+import wold.tools.encryption.EncryptionCommand;
+import wold.tools.encryption.PurgeCommand;
 
 /** The command line. The {@code wold} script chooses the JVM, and handles the commands that the footer lists. */
 @Command(
@@ -51,6 +53,8 @@ public final class Main {
             TableCommand.class,
             TransactionCommand.class,
             KeyCommand.class,
+            EncryptionCommand.class,
+            PurgeCommand.class,
             CertificateCommand.class);
 
     private Main() {}

@@ -45,6 +45,7 @@ public final class OperatorApi {
 
     private final Supplier<ProcessStatus> collector;
     private final RecoveryAuthority recoveryAuthority;
+    private final EncryptionApi encryption;
     /** The gateways' limits on waiting requests bound its queue. */
     private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("monitoring").daemon().factory());
@@ -53,7 +54,9 @@ public final class OperatorApi {
     private long snapshotNanos;
 
     /** {@code collector} may block; it is called on a thread of this class. */
-    public OperatorApi(Supplier<ProcessStatus> collector, RecoveryAuthority recoveryAuthority) {
+    public OperatorApi(
+            Supplier<ProcessStatus> collector, RecoveryAuthority recoveryAuthority, EncryptionApi encryption) {
+        this.encryption = encryption;
         this.recoveryAuthority = recoveryAuthority;
         this.collector = collector;
     }
@@ -65,6 +68,7 @@ public final class OperatorApi {
                         loop.getLoadControl().getPolicy())
                 .createOperations();
         var readOperations = new HashMap<String, GatewayExtensions.AdminOperation>();
+        readOperations.put("DescribeEncryption", encryption::describeEncryption);
         readOperations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
         readOperations.put(
                 "DescribeCluster",
@@ -95,6 +99,10 @@ public final class OperatorApi {
                         "ListCachedKeyIds",
                         _ -> (_, callback) ->
                                 renderJson(_ -> node.getMap().accessKeys().keySet(), callback),
+                        "ReloadMasterKeys",
+                        _ -> encryption::reloadMasterKeys,
+                        "RotateDataKey",
+                        _ -> encryption::rotateDataKey,
                         "UpdateSite",
                         requester -> new UpdateSiteOperation(loop.getMembership(), requester),
                         "RemoveNode",

@@ -21,6 +21,7 @@ public record NodeConfig(
         Path dataDirectory,
         Path markerDirectory,
         Path witnessDirectory,
+        MasterKeySource masterKeySource,
         Resources resources,
         int loopPeriodMicros,
         boolean warmUp,
@@ -37,6 +38,8 @@ public record NodeConfig(
                             "data_directory",
                             "marker_directory",
                             "witness_directory",
+                            "master_key_file",
+                            "master_key_command",
                             "nodes_per_machine",
                             "loops",
                             "memory_mib",
@@ -89,6 +92,7 @@ public record NodeConfig(
                 table.hasKey("witness_directory")
                         ? table.getPath("witness_directory")
                         : file.toAbsolutePath().resolveSibling(""),
+                readMasterKeySource(table, file),
                 resources,
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
                 table.hasKey("warm_up")
@@ -118,6 +122,25 @@ public record NodeConfig(
 
     private String formatFileName(String extension) {
         return "wold-" + cluster.clusterId() + "-" + identity.self().id() + "." + extension;
+    }
+
+    private static MasterKeySource readMasterKeySource(ConfigTable table, Path file) {
+        if (table.hasKey("master_key_command")) {
+            if (table.hasKey("master_key_file")) {
+                throw table.createError("master_key_command", "cannot be combined with master_key_file");
+            }
+            return new MasterKeySource.KeyCommand(
+                    table.getString("master_key_command"),
+                    file.toAbsolutePath().resolveSibling(""),
+                    MasterKeySource.COMMAND_TIMEOUT);
+        }
+        if (!table.hasKey("master_key_file")) {
+            return new MasterKeySource.None();
+        }
+        if (table.getPath("master_key_file").startsWith(table.getPath("data_directory"))) {
+            throw table.createError("master_key_file", "is inside data_directory; keep the key on another volume");
+        }
+        return new MasterKeySource.KeyFile(table.getPath("master_key_file"));
     }
 
     private static @Nullable TlsFiles readTlsFiles(ConfigTable table) {

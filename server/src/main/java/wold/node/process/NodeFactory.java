@@ -8,6 +8,7 @@ import java.lang.Thread.UncaughtExceptionHandler;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
 import wold.storage.FileStorage;
 import wold.storage.environment.ClusterIdFile;
+import wold.storage.environment.EncryptionSettings;
 import wold.storage.file.Directories;
 import wold.transport.netty.InjectedConditions;
 import wold.transport.netty.PeerIdentity;
@@ -89,6 +91,10 @@ final class NodeFactory {
             UncaughtExceptionHandler errorHandler) {
         // Once the directory is open, an earlier release refuses it.
         checkFileLimit(readFileLimit());
+        var encryption = new EncryptionSettings(
+                config.masterKeySource().readKeys(),
+                new SecureRandom(),
+                EncryptionSettings.DEFAULT_ROTATION_INTERVAL_MILLIS);
         Resources resources = config.resources();
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
@@ -115,7 +121,7 @@ final class NodeFactory {
             var storage = FileStorage.createEnvironment(
                     config.dataDirectory(),
                     config.getMarkerFile(),
-                    settings.storage(),
+                    encryption,
                     () -> Math.max(basePeriod.getNanos(), cycle.getOutputTimeoutNanos()),
                     errorHandler);
             ClusterIdFile.checkClusterId(storage.disk(), config.cluster().clusterId());

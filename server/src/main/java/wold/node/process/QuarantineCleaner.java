@@ -19,9 +19,10 @@ import wold.routing.Topology;
 import wold.runtime.LoopStorage.Pressure;
 import wold.runtime.PeerStatus;
 import wold.runtime.StorageException;
+import wold.storage.environment.Keyring;
 import wold.storage.file.FileDisk;
 
-/** Deletes the quarantined states once the disk is full and every shard of the node has a leader. */
+/** Deletes the quarantined states after a key rotation or on a full disk, once every shard of the node has a leader. */
 final class QuarantineCleaner {
     private static final Logger LOG = LoggerFactory.getLogger(QuarantineCleaner.class);
     private static final Set<WaitReason> FOLLOWING_REASONS =
@@ -60,11 +61,11 @@ final class QuarantineCleaner {
         IntStream assignedShards = topology.getRanges()
                 .streamDataShards()
                 .filter(shard -> topology.isCandidate(shard, status.self().id()));
-        if (status.getState() != null
-                && status.loops().stream().anyMatch(loop -> loop.pressure() == Pressure.DISK_FULL)
-                && hasLeaderForEveryShard(assignedShards, status.replicas())) {
+        boolean isDue = node.getKeyRotation().getStatus().keyVersion() > Keyring.FIRST_KEY_VERSION
+                || status.loops().stream().anyMatch(loop -> loop.pressure() == Pressure.DISK_FULL);
+        if (status.getState() != null && isDue && hasLeaderForEveryShard(assignedShards, status.replicas())) {
             LOG.warn(
-                    "deleting the quarantined states in {}: the disk is full, and every shard has a leader",
+                    "deleting the quarantined states in {}: the key was rotated or the disk is full, and every shard has a leader",
                     dataDirectory);
             FileDisk.deleteQuarantinedStates(dataDirectory);
         }

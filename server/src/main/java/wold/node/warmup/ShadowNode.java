@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import wold.crypto.MasterKey;
 import wold.gateway.api.Api;
 import wold.gateway.api.ArnScope;
 import wold.load.AdmissionPolicy;
@@ -15,6 +16,7 @@ import wold.node.NodeLoop;
 import wold.raft.log.CommitWitness;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
+import wold.storage.environment.EncryptionSettings;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.file.AnonymousMemory;
 
@@ -52,6 +54,7 @@ final class ShadowNode implements Network, AutoCloseable {
         var storage = new StorageEnvironment(
                 disk,
                 disk,
+                new EncryptionSettings(List.of(MasterKey.generateKey(cluster.random)), cluster.random, Long.MAX_VALUE),
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
                 _ -> {},
                 storageTasks::add,

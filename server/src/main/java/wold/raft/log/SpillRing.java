@@ -1,8 +1,8 @@
 package wold.raft.log;
 
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import wold.crypto.RecordCipher;
 import wold.runtime.ScratchFile;
 
 /** A ring buffer in a loop's scratch file, which its {@link SpilledLog}s share. The file exists only while it is used. */
@@ -13,17 +13,20 @@ public final class SpillRing {
     /** Nothing is spilled unless the disk's free space is this multiple of the capacity. */
     private static final double MIN_FREE_SPACE_FACTOR = 1.25;
 
-    /** {@code position} counts all bytes since the file was created. */
-    record Extent(long position, int length, int checksum) {}
+    /** {@code position} counts all bytes since the file was created. {@code number} is unique in the ring. */
+    record Extent(long position, int length, long number) {}
 
     private final ScratchFile file;
+    private final RecordCipher cipher;
     private final long capacityBytes;
     private final long maxUnwrittenBytes;
     private long endPosition;
     private long unwrittenBytes;
     private int extentCount;
+    private long nextExtentNumber;
 
-    public SpillRing(ScratchFile file, long maxLogBytes) {
+    public SpillRing(ScratchFile file, RecordCipher cipher, long maxLogBytes) {
+        this.cipher = cipher;
         this.file = file;
         this.capacityBytes = CAPACITY_FACTOR * maxLogBytes;
         this.maxUnwrittenBytes = maxLogBytes;
@@ -31,17 +34,16 @@ public final class SpillRing {
 
     /** Overwrites the oldest extents if necessary. Returns null if the disk is too slow or too full. */
     @Nullable
-    Extent appendBytes(byte[] bytes) {
-        if (bytes.length > capacityBytes
+    Extent appendBytes(byte[] plaintext) {
+        if (plaintext.length + RecordCipher.OVERHEAD_BYTES > capacityBytes
                 || unwrittenBytes > maxUnwrittenBytes
                 || file.getFreeDiskBytes() < MIN_FREE_SPACE_FACTOR * capacityBytes) {
             return null;
         }
+        byte[] bytes = cipher.sealCopy(plaintext, nextExtentNumber);
         long remainingBytes = capacityBytes - endPosition % capacityBytes;
         var extent = new Extent(
-                endPosition + (bytes.length > remainingBytes ? remainingBytes : 0),
-                bytes.length,
-                computeChecksum(bytes));
+                endPosition + (bytes.length > remainingBytes ? remainingBytes : 0), bytes.length, nextExtentNumber++);
         endPosition = extent.position() + bytes.length;
         unwrittenBytes += bytes.length;
         extentCount++;
@@ -58,7 +60,7 @@ public final class SpillRing {
         file.readBytes(
                 extent.position() % capacityBytes,
                 extent.length(),
-                bytes -> onRead.accept(computeChecksum(bytes) == extent.checksum() ? bytes : null));
+                bytes -> onRead.accept(cipher.openCopy(bytes, extent.number())));
     }
 
     /** Called once for each extent. */
@@ -67,11 +69,5 @@ public final class SpillRing {
             endPosition = 0;
             file.deleteFile();
         }
-    }
-
-    private static int computeChecksum(byte[] bytes) {
-        var checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 }

@@ -21,6 +21,7 @@ public final class SpilledLog {
     private final TreeMap<Long, Span> spansByPreviousIndex = new TreeMap<>();
 
     private long spilledBytes;
+    private long purgedIndex;
 
     public SpilledLog(SpillRing ring, RaftLog log) {
         this.ring = ring;
@@ -61,6 +62,15 @@ public final class SpilledLog {
         log.compactThrough(index);
     }
 
+    /** Returns the index through which entries must not be written to a file again, because they may hold deleted items. */
+    public long getPurgedIndex() {
+        return purgedIndex;
+    }
+
+    public void setPurgedIndex(long appliedIndex) {
+        purgedIndex = appliedIndex;
+    }
+
     public void discardSpans() {
         discardThrough(log.getBaseIndex());
     }
@@ -70,6 +80,9 @@ public final class SpilledLog {
      * them, which then stay in memory.
      */
     public boolean spillThrough(long index, int maxSpanBytes) {
+        if (log.getBaseIndex() < Math.min(index, purgedIndex)) {
+            discardThrough(Math.min(index, purgedIndex));
+        }
         while (log.getBaseIndex() < index) {
             long previousIndex = log.getBaseIndex();
             long endIndex = log.findSpanEnd(previousIndex, index, maxSpanBytes);

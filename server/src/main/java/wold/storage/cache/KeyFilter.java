@@ -97,13 +97,14 @@ public final class KeyFilter {
     }
 
     /** Needs no lock: bits are never cleared, so the copy has all keys that were added before the call. */
-    void copyBits(long offset, byte[] target, int length) {
-        MemorySegment.copy(words, JAVA_BYTE, offset, target, 0, length);
+    void copyBits(long offset, byte[] target, int targetOffset, int length) {
+        MemorySegment.copy(words, JAVA_BYTE, offset, target, targetOffset, length);
     }
 
     /** Sets the bits that {@link #copyBits} copied from a filter with the same size and seed. */
-    synchronized void mergeBits(long offset, byte[] source, int length) {
-        ByteBuffer sourceWords = ByteBuffer.wrap(source).order(ByteOrder.nativeOrder());
+    synchronized void mergeBits(long offset, byte[] source, int sourceOffset, int length) {
+        ByteBuffer sourceWords =
+                ByteBuffer.wrap(source).slice(sourceOffset, length).order(ByteOrder.nativeOrder());
         long newBitCount = 0;
         for (int i = 0; i < length; i += Long.BYTES) {
             long word = words.get(JAVA_LONG_UNALIGNED, offset + i);

@@ -7,33 +7,32 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.zip.CRC32C;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.storage.engine.Engine;
 import wold.storage.engine.FileCursor;
-import wold.storage.engine.FileDirectory;
 import wold.storage.engine.FileScan;
 import wold.storage.engine.SortedFile;
+import wold.storage.environment.NumberedFiles;
 import wold.storage.environment.PacedTask;
 import wold.storage.environment.StorageContext;
-import wold.storage.format.Envelope;
 
 /**
  * Fills the {@link KeyFilter} after a start, and saves it from time to time, so that a start scans only the sorted files
- * that are newer than the saved copy. A copy is the filter's bits and then an {@link Envelope} with the lineage, the
- * size and the CRC32C of those bits, and the {@link SortedFile#getKeyHashSum} of each file whose keys they include.
+ * that are newer than the saved copy. A copy is sealed records of the filter's bits, and then one with the lineage, the
+ * size of those bits, and the {@link SortedFile#getKeyHashSum} of each file whose keys they include.
  * A missing or damaged copy only makes the scan longer.
  */
 public final class KeyFilterStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeyFilterStore.class);
     private static final String NAME_PREFIX = "key-filter-";
-    private static final int VERSION = 2;
-    private static final int STEP_BYTES = 256 << 10;
+    private static final int STEP_BYTES = (256 << 10) - RecordCipher.OVERHEAD_BYTES;
     private static final int MAX_TRAILER_BYTES = 1 << 20;
     private static final int SCAN_BATCH_KEY_COUNT = 256;
 
@@ -49,12 +48,12 @@ public final class KeyFilterStore {
     private final PacedTask task;
     private final byte[] buffer;
     private final long[] hashes = new long[SCAN_BATCH_KEY_COUNT];
-    private final CRC32C checksum = new CRC32C();
 
     /** The files that the newest copy covers. */
     private final Set<Long> coveredFiles = new TreeSet<>();
 
     private LongSupplier nextStep;
+    private long firstCopyNumber;
     private long copyNumber;
     private long offset;
     private long scannedRowCount;
@@ -64,11 +63,17 @@ public final class KeyFilterStore {
         this.context = context;
         this.engine = engine;
         this.filter = filter;
-        this.buffer = new byte[(int) Math.min(STEP_BYTES, filter.getByteCount())];
+        this.buffer = new byte[(int) Math.min(STEP_BYTES, filter.getByteCount()) + RecordCipher.OVERHEAD_BYTES];
         FileScan scan = engine.openFileScan(file -> !coveredFiles.contains(file.getKeyHashSum()));
-        var copyNumbers = new ArrayDeque<>(
-                FileDirectory.listFileNumbers(context.environment().disk(), NAME_PREFIX));
+        var copyNumbers =
+                new ArrayDeque<>(NumberedFiles.listNumbers(context.environment().disk(), NAME_PREFIX));
+        this.firstCopyNumber = copyNumbers.isEmpty() ? 1 : copyNumbers.getLast();
         this.copyNumber = copyNumbers.isEmpty() ? 0 : copyNumbers.element();
+        for (long number : copyNumbers) {
+            engine.getDirectory()
+                    .recordKeyVersion(
+                            NAME_PREFIX + number, context.keyring().getState().rewrittenVersion());
+        }
         this.nextStep = () -> loadCopy(copyNumbers, scan);
         this.task = new PacedTask(context, context.environment().maintenanceExecutor(), () -> nextStep.getAsLong());
         task.requestRun();
@@ -85,37 +90,39 @@ public final class KeyFilterStore {
             return 0;
         }
         Disk.File file = engine.getDirectory().openFile(NAME_PREFIX + copyNumbers.element());
-        ByteReader trailer = readTrailer(file);
+        ByteReader trailer = readTrailer(file, copyNumbers.element());
         if (trailer != null && offset < filter.getByteCount()) {
             int length = getStepLength();
-            file.readUncached(ByteBuffer.wrap(buffer, 0, length), offset);
-            // Damaged bits only cause false positives.
-            filter.mergeBits(offset, buffer, length);
-            checksum.update(buffer, 0, length);
-            offset += length;
-            return 0;
+            int recordBytes = length + RecordCipher.OVERHEAD_BYTES;
+            file.readUncached(ByteBuffer.wrap(buffer, 0, recordBytes), computeFileOffset(offset));
+            if (context.getCipher().openRecord(buffer, 0, recordBytes, computeContext(copyNumbers.element(), offset))) {
+                filter.mergeBits(offset, buffer, RecordCipher.HEADER_BYTES, length);
+                offset += length;
+                return 0;
+            }
         }
         copyNumbers.remove();
-        if (trailer != null && trailer.readLong() == checksum.getValue()) {
+        if (trailer != null && offset == filter.getByteCount()) {
             copyNumbers.clear();
             while (trailer.hasRemaining()) {
                 coveredFiles.add(trailer.readLong());
             }
         }
         offset = 0;
-        checksum.reset();
         return 0;
     }
 
-    /** Returns the trailer from its checksum on, or null unless it is intact and describes this filter. */
-    private @Nullable ByteReader readTrailer(Disk.File file) {
-        long length = file.getSize() - filter.getByteCount();
+    /** Returns the trailer from its list of files on, or null unless it is intact and describes this filter. */
+    private @Nullable ByteReader readTrailer(Disk.File file, long number) {
+        long fileOffset = computeFileOffset(filter.getByteCount());
+        long length = file.getSize() - fileOffset;
         if (length <= 0 || length > MAX_TRAILER_BYTES) {
             return null;
         }
         byte[] content = new byte[(int) length];
-        file.read(ByteBuffer.wrap(content), filter.getByteCount());
-        ByteReader trailer = Envelope.open(content, "key filter", VERSION);
+        file.read(ByteBuffer.wrap(content), fileOffset);
+        byte[] plaintext = context.getCipher().openCopy(content, computeContext(number, filter.getByteCount()));
+        ByteReader trailer = plaintext == null ? null : new ByteReader(plaintext);
         return trailer != null
                         && trailer.readLong() == engine.getMetadata().lineage()
                         && trailer.readLong() == filter.getByteCount()
@@ -157,7 +164,9 @@ public final class KeyFilterStore {
                 .filter(file -> !coveredFiles.contains(file.getKeyHashSum()))
                 .mapToLong(SortedFile::getRowBytes)
                 .sum();
-        if (uncoveredBytes >= SAVE_FACTOR * filter.getByteCount()
+        boolean hasOutdatedCopy = LongStream.rangeClosed(firstCopyNumber, copyNumber)
+                .anyMatch(number -> engine.getDirectory().isOutdated(NAME_PREFIX + number));
+        if ((hasOutdatedCopy || uncoveredBytes >= SAVE_FACTOR * filter.getByteCount())
                 && context.monitor().getFreeBytes()
                         >= context.settings().reserveBytes()
                                 + context.settings().memoryBytes()) {
@@ -165,8 +174,13 @@ public final class KeyFilterStore {
             files.forEach(file -> coveredFiles.add(file.getKeyHashSum()));
             copyNumber++;
             offset = 0;
-            checksum.reset();
+            engine.getDirectory()
+                    .recordKeyVersion(
+                            NAME_PREFIX + copyNumber, context.getCipher().getKeyVersion());
             nextStep = this::saveCopy;
+        } else if (hasOutdatedCopy) {
+            coveredFiles.clear();
+            deleteCopiesBefore(copyNumber + 1);
         }
         return POLL_NANOS;
     }
@@ -175,33 +189,44 @@ public final class KeyFilterStore {
         Disk.File file = engine.getDirectory().openFile(NAME_PREFIX + copyNumber);
         if (offset < filter.getByteCount()) {
             int length = getStepLength();
-            filter.copyBits(offset, buffer, length);
-            file.writeUncached(ByteBuffer.wrap(buffer, 0, length), offset);
-            checksum.update(buffer, 0, length);
+            int recordBytes = length + RecordCipher.OVERHEAD_BYTES;
+            filter.copyBits(offset, buffer, RecordCipher.HEADER_BYTES, length);
+            context.getCipher().sealRecord(buffer, 0, recordBytes, computeContext(copyNumber, offset));
+            file.writeUncached(ByteBuffer.wrap(buffer, 0, recordBytes), computeFileOffset(offset));
             offset += length;
             return SAVE_PERIOD_NANOS;
         }
-        ByteWriter trailer = Envelope.begin(VERSION)
-                .writeLong(engine.getMetadata().lineage())
-                .writeLong(filter.getByteCount())
-                .writeLong(checksum.getValue());
+        ByteWriter trailer =
+                new ByteWriter(256).writeLong(engine.getMetadata().lineage()).writeLong(filter.getByteCount());
         coveredFiles.forEach(trailer::writeLong);
-        file.write(ByteBuffer.wrap(Envelope.appendChecksum(trailer)), offset);
-        FileDirectory.syncFile(file, NAME_PREFIX + copyNumber);
+        file.write(
+                ByteBuffer.wrap(
+                        context.getCipher().sealCopy(trailer.toByteArray(), computeContext(copyNumber, offset))),
+                computeFileOffset(offset));
+        NumberedFiles.syncFile(file, NAME_PREFIX + copyNumber);
         deleteCopiesBefore(copyNumber);
         nextStep = this::startSaveIfDue;
         return POLL_NANOS;
     }
 
     private void deleteCopiesBefore(long endNumber) {
-        for (long number : FileDirectory.listFileNumbers(context.environment().disk(), NAME_PREFIX)) {
+        firstCopyNumber = endNumber;
+        for (long number : NumberedFiles.listNumbers(context.environment().disk(), NAME_PREFIX)) {
             if (number < endNumber) {
                 engine.getDirectory().scheduleDeletion(NAME_PREFIX + number);
             }
         }
     }
 
+    private static long computeFileOffset(long filterOffset) {
+        return filterOffset + Math.ceilDiv(filterOffset, STEP_BYTES) * RecordCipher.OVERHEAD_BYTES;
+    }
+
+    private static long computeContext(long number, long filterOffset) {
+        return ~(Long.reverse(number) ^ filterOffset);
+    }
+
     private int getStepLength() {
-        return (int) Math.min(buffer.length, filter.getByteCount() - offset);
+        return (int) Math.min(STEP_BYTES, filter.getByteCount() - offset);
     }
 }

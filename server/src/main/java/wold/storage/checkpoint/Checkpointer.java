@@ -97,6 +97,7 @@ public final class Checkpointer {
 
     private long lastCheckpointNanos;
     private long checkpointCount;
+    private long requestedCheckpointCount;
     private long checkpointRowCount;
     private volatile Pressure pressure = Pressure.NONE;
     private volatile int reservePercent = 100;
@@ -127,6 +128,11 @@ public final class Checkpointer {
 
     public synchronized long getCheckpointCount() {
         return checkpointCount;
+    }
+
+    /** Runs checkpoints until {@link #getCheckpointCount} reaches {@code count}. */
+    public synchronized void requestCheckpointCount(long count) {
+        requestedCheckpointCount = Math.max(requestedCheckpointCount, count);
     }
 
     public synchronized long getCheckpointRowCount() {
@@ -181,6 +187,7 @@ public final class Checkpointer {
                         settings.checkpointIntervalNanos(), canFreeSpace ? FULL_DISK_INTERVAL_NANOS : Long.MAX_VALUE);
         if (phase == Phase.IDLE
                 && (bufferPercent >= TRIGGER_PERCENT
+                        || checkpointCount < requestedCheckpointCount
                         || logBytes >= computeLogTrigger(nowNanos)
                         || (isIntervalOver && (logBytes > 0 || !activeBuffer.isEmpty())))) {
             phase = Phase.FREEZING;

@@ -43,6 +43,7 @@ public record RecoveredDisk(
         Disk disk = context.environment().disk();
         try {
             OwnerFile.Content owner = OwnerFile.readContent(disk, clusterId, loop.nodeId());
+            context.keyring().loadFile();
             if (owner != null) {
                 if (owner.dataFormat() == 1) {
                     Format1Converter.convertStore(context);
@@ -65,6 +66,7 @@ public record RecoveredDisk(
             LOGGER.error("The disk is damaged; quarantining its data to catch up from peers: {}", e.getMessage());
         }
         disk.quarantineContents();
+        context.keyring().createFile(context.clock().getWallMillis());
         long newLineage = createRandomId(loop.random());
         formatDisk(context, newLineage, createIdentity(newLineage, loop.random()));
         context.faults().reachFaultPoint("storage.diskFormatted");
@@ -117,6 +119,7 @@ public record RecoveredDisk(
             checkReplayLimit(metadata.maxReplayBytes(), context.settings(), recoveredLog.totalBytes());
             engine.completeRecovery(
                     metadata.withMaxReplayBytes(context.settings().maxReplayBytes()));
+            context.keyring().applySettings(context.clock().getWallMillis());
             Map<Integer, Integer> liveStoreVersions = metadata.liveStoreVersions();
 
             boolean isRolledBack = lacksSyncedFrames(context, last);

@@ -3,14 +3,15 @@ package wold.storage.engine;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
+import wold.crypto.RecordCipher;
 
 /**
- * The rows of one block of a sorted file. A stored block is a CRC32C of the rest, the uncompressed length of its rows
+ * The rows of one block of a sorted file. Its payload is the uncompressed length of its rows
  * or 0 if they are not compressed, and the rows. A row is its key length (two bytes), its value length (four bytes, -1
  * for a deletion), its key and its value.
  */
 final class Block {
-    static final int HEADER_BYTES = 2 * Integer.BYTES;
+    static final int HEADER_BYTES = RecordCipher.HEADER_BYTES + Integer.BYTES;
     static final int ROW_HEADER_BYTES = Short.BYTES + Integer.BYTES;
     static final int MAX_KEY_BYTES = 0xFFFF;
     static final LZ4Factory LZ4 = LZ4Factory.nativeInstance();
@@ -21,23 +22,19 @@ final class Block {
     private int rowCount;
     private long decodedBytes;
 
-    /** Returns false if the checksum does not match. The rows may stay in {@code source}. */
-    boolean decodeRows(byte[] source, int offset, int length) {
-        if (FileFormat.readInt(source, offset)
-                != FileFormat.computeChecksum(source, offset + Integer.BYTES, length - Integer.BYTES)) {
-            return false;
-        }
-        int uncompressedBytes = FileFormat.readInt(source, offset + Integer.BYTES);
+    /** The rows may stay in {@code source}. */
+    void decodeRows(byte[] source, int payloadOffset, int payloadEnd) {
+        int uncompressedBytes = FileFormat.readInt(source, payloadOffset);
+        int rowOffset = payloadOffset + Integer.BYTES;
         if (uncompressedBytes == 0) {
-            indexRows(source, offset + HEADER_BYTES, offset + length);
-            return true;
+            indexRows(source, rowOffset, payloadEnd);
+            return;
         }
         if (decompressedRows.length < uncompressedBytes) {
             decompressedRows = new byte[uncompressedBytes + uncompressedBytes / 4];
         }
-        LZ4.safeDecompressor().decompress(source, offset + HEADER_BYTES, length - HEADER_BYTES, decompressedRows, 0);
+        LZ4.safeDecompressor().decompress(source, rowOffset, payloadEnd - rowOffset, decompressedRows, 0);
         indexRows(decompressedRows, 0, uncompressedBytes);
-        return true;
     }
 
     byte[] getArray() {

@@ -5,16 +5,17 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import wold.crypto.RecordCipher;
 
 /** Finds and reads the blocks of a sorted file. Its buffers are reused from file to file. One thread at a time calls it. */
 final class BlockReader {
     final Block block = new Block();
 
-    private final FileFormat format;
     private final IndexCache indexCache;
     private final @Nullable ReadAheadBuffer readAhead;
     private final byte[] indexPage;
     private byte[] buffer = {};
+    private FileFormat format;
 
     /** The file and the section that {@link #indexPage} belongs to. */
     private long fileNumber;
@@ -146,6 +147,7 @@ final class BlockReader {
             return;
         }
         indexCache.copyEntries(file, section, indexPage);
+        format = file.format;
         fileNumber = file.descriptor.number();
         sectionIndex = section;
         blockIndex = -1;
@@ -166,7 +168,13 @@ final class BlockReader {
         } else {
             readAhead.readBytes(file, fileOffset, buffer, length);
         }
-        if (!block.decodeRows(buffer, 0, length)) {
+        if (format.isSealed) {
+            file.openRecord(buffer, length, fileOffset);
+            block.decodeRows(buffer, RecordCipher.HEADER_BYTES, length - RecordCipher.TAG_BYTES);
+        } else if (FileFormat.readInt(buffer, 0)
+                == FileFormat.computeChecksum(buffer, Integer.BYTES, length - Integer.BYTES)) {
+            block.decodeRows(buffer, Integer.BYTES, length);
+        } else {
             throw file.createChecksumFailure(fileOffset);
         }
         blockIndex = index;

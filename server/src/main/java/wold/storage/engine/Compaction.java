@@ -33,7 +33,8 @@ final class Compaction {
         this.maxOutputBytes = maxOutputBytes;
         this.partitionIndex = partitionIndex;
         this.selection = selection;
-        this.writer = new SortedFileWriter(directory, compressesBlocks);
+        this.writer =
+                new SortedFileWriter(directory, compressesBlocks, computeMaxKeyVersion(directory, files, selection));
         this.stepBytes = directory.format.getSectionBytes();
         List<FileCursor> cursors = new ArrayList<>();
         for (LiveFile live : files.subList(selection.startIndex(), selection.endIndex())) {
@@ -42,6 +43,16 @@ final class Compaction {
             cursors.add(new FileCursor(live.file(), reader, live.listVisibleRanges(live.getKeyRange()), false));
         }
         this.merger = new CursorMerger(cursors, false);
+    }
+
+    /** The output lacks a deleted row only if the inputs include its deletion and the oldest file. */
+    private static int computeMaxKeyVersion(
+            FileDirectory directory, List<LiveFile> files, CompactionPolicy.Selection selection) {
+        return files
+                .subList(selection.startIndex() == 0 ? selection.endIndex() : selection.startIndex(), files.size())
+                .stream()
+                .map(live -> live.file().descriptor.keyVersion())
+                .reduce(directory.cipher.getKeyVersion(), Math::min);
     }
 
     void releaseBuffers() {

@@ -3,6 +3,7 @@ package wold.storage.engine;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Disk;
@@ -17,6 +18,9 @@ final class Compactor {
 
     /** Compaction reads 1.3 to 2 bytes per byte written, so at this factor it runs most of the time, without bursts. */
     private static final double WRITE_RATE_FACTOR = 2;
+
+    /** A key rotation reads the store within this time. */
+    private static final double MAX_REWRITE_SECONDS = 3 * 3600;
 
     private static final double WRITE_RATE_WINDOW_SECONDS = 60;
     private static final double FILES_PER_RATE_DOUBLING = 4;
@@ -52,6 +56,7 @@ final class Compactor {
     private final CompactionPolicy policy;
     private @Nullable Compaction compaction;
     private double writtenBytesPerSecond;
+    private double minBytesPerSecond = MIN_BYTES_PER_SECOND;
     private long lastCommitNanos;
 
     interface Committer {
@@ -131,7 +136,7 @@ final class Compactor {
     }
 
     private double computeBytesPerSecond() {
-        return Math.max(MIN_BYTES_PER_SECOND, WRITE_RATE_FACTOR * writtenBytesPerSecond)
+        return Math.max(minBytesPerSecond, WRITE_RATE_FACTOR * writtenBytesPerSecond)
                 * StrictMath.pow(2, countExcessFiles() / FILES_PER_RATE_DOUBLING);
     }
 
@@ -170,6 +175,16 @@ final class Compactor {
                 // Another such selection would merge the outputs of the partial compaction again.
                 selections.removeIf(CompactionPolicy.Selection::dropsRows);
                 selections.addFirst(new CompactionPolicy.Selection(0, unfinishedCount, true));
+            }
+            int outdatedCount = countFilesThrough(
+                    files, live -> directory.isOutdated(live.file().getName()));
+            minBytesPerSecond = MIN_BYTES_PER_SECOND;
+            if (outdatedCount > 0 && spareBytes > 0) {
+                minBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, countRowBytes() / MAX_REWRITE_SECONDS);
+                if (unfinishedCount == 0) {
+                    selections.add(
+                            new CompactionPolicy.Selection(0, Math.min(outdatedCount, policy.getMaxWidth()), true));
+                }
             }
             compaction = createCompaction(index, selections, compressesBlocks, maxOutputBytes);
             if (compaction != null) {
@@ -230,11 +245,23 @@ final class Compactor {
 
     /** Returns the number of the oldest files that include every remaining input of a partial compaction. */
     private static int countUnfinishedInputs(List<LiveFile> files) {
+        return countFilesThrough(files, live -> live.getMergedEnd().length > 0);
+    }
+
+    /** Returns the index after the last selected file, or 0. */
+    private static int countFilesThrough(List<LiveFile> files, Predicate<LiveFile> isSelected) {
         int count = files.size();
-        while (count > 0 && files.get(count - 1).getMergedEnd().length == 0) {
+        while (count > 0 && !isSelected.test(files.get(count - 1))) {
             count--;
         }
         return count;
+    }
+
+    private long countRowBytes() {
+        return partitions.stream()
+                .flatMap(partition -> partition.getFiles().stream())
+                .mapToLong(live -> live.file().getRowBytes())
+                .sum();
     }
 
     private int getMaxFileCount() {

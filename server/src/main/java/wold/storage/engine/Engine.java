@@ -14,6 +14,7 @@ import wold.runtime.Disk;
 import wold.runtime.KeyRange;
 import wold.runtime.SizeEstimate;
 import wold.runtime.StorageException;
+import wold.storage.environment.NumberedFiles;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageSettings;
 import wold.storage.format.EngineLayout;
@@ -37,7 +38,7 @@ public final class Engine implements AutoCloseable {
     private Engine(StorageContext context, Manifest manifest) {
         Disk disk = context.environment().disk();
         long lastFileNumber = Stream.of(Manifest.NAME_PREFIX, SortedFile.NAME_PREFIX)
-                .flatMap(prefix -> FileDirectory.listFileNumbers(disk, prefix).stream())
+                .flatMap(prefix -> NumberedFiles.listNumbers(disk, prefix).stream())
                 .reduce(0L, Math::max);
         this.context = context;
         this.directory = new FileDirectory(context, manifest.format(), lastFileNumber);
@@ -66,7 +67,7 @@ public final class Engine implements AutoCloseable {
     public static Engine createStore(StorageContext context, StoreMetadata metadata) {
         StorageSettings settings = context.settings();
         // The lineage is random and unknown to clients, so they cannot choose keys whose hashes collide.
-        FileFormat format = new FileFormat(settings.getPageBytes(), metadata.lineage());
+        FileFormat format = new FileFormat(settings.getPageBytes(), metadata.lineage(), true);
         return new Engine(
                 context,
                 new Manifest(0, format, metadata, Collections.nCopies(settings.getPartitionCount(), List.of())));
@@ -74,7 +75,7 @@ public final class Engine implements AutoCloseable {
 
     /** Opens the store without changing it. */
     public static Engine openStore(StorageContext context) {
-        return new Engine(context, Manifest.readNewest(context.environment().disk()));
+        return new Engine(context, Manifest.readNewest(context.environment().disk(), context.getCipher()));
     }
 
     /**
@@ -83,11 +84,11 @@ public final class Engine implements AutoCloseable {
      */
     public void completeRecovery(StoreMetadata newMetadata) {
         Disk disk = context.environment().disk();
-        Set<Long> orphanNumbers = new TreeSet<>(FileDirectory.listFileNumbers(disk, SortedFile.NAME_PREFIX));
+        Set<Long> orphanNumbers = new TreeSet<>(NumberedFiles.listNumbers(disk, SortedFile.NAME_PREFIX));
         listFiles().forEach(file -> orphanNumbers.remove(file.descriptor.number()));
         Runnable deleteOrphans =
                 () -> orphanNumbers.forEach(number -> disk.deleteFile(SortedFile.NAME_PREFIX + number));
-        boolean hasPredecessor = FileDirectory.listFileNumbers(disk, Manifest.NAME_PREFIX).stream()
+        boolean hasPredecessor = NumberedFiles.listNumbers(disk, Manifest.NAME_PREFIX).stream()
                 .anyMatch(number -> number < manifestNumber);
         if (!hasPredecessor) {
             // On a full disk the commit needs their space.
@@ -102,7 +103,7 @@ public final class Engine implements AutoCloseable {
                     .getFiles()
                     .forEach(live -> directory.scheduleDeallocation(live.file().getName(), 0, live.getUnusedBytes()));
         }
-        for (long number : FileDirectory.listFileNumbers(disk, Manifest.NAME_PREFIX)) {
+        for (long number : NumberedFiles.listNumbers(disk, Manifest.NAME_PREFIX)) {
             if (number != manifestNumber) {
                 disk.deleteFile(Manifest.NAME_PREFIX + number);
             }
@@ -161,7 +162,7 @@ public final class Engine implements AutoCloseable {
 
     /** Compression saves a third of the space and doubles the CPU of writing, so it suits long-lived files. */
     public SortedFileWriter createWriter(boolean compressesBlocks) {
-        return new SortedFileWriter(directory, compressesBlocks);
+        return new SortedFileWriter(directory, compressesBlocks, Integer.MAX_VALUE);
     }
 
     /** Merges that have no backlog yield to an urgent checkpoint. */
@@ -247,7 +248,7 @@ public final class Engine implements AutoCloseable {
                         .toList())
                 .toList();
         Manifest manifest = new Manifest(directory.allocateFileNumber(), directory.format, newMetadata, entries);
-        manifest.writeFile(disk);
+        manifest.writeFile(disk, directory.cipher);
         context.faults().reachFaultPoint("storage.manifestWritten");
         try {
             disk.deleteFile(Manifest.NAME_PREFIX + manifestNumber);

@@ -2,8 +2,6 @@ package wold.storage.engine;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,9 +9,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
-import java.util.regex.Pattern;
+import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
-import wold.runtime.StorageException;
 import wold.storage.environment.PacedTask;
 import wold.storage.environment.StorageContext;
 
@@ -28,6 +25,8 @@ public final class FileDirectory {
     private static final int MAX_IO_BYTES = 1 << 20;
 
     final FileFormat format;
+    final FileFormat unsealedFormat;
+    final RecordCipher cipher;
     final IndexCache indexCache;
     final PacedTask deletionTask;
     private final Disk disk;
@@ -36,6 +35,7 @@ public final class FileDirectory {
     private final Queue<ByteBuffer> freeIoBuffers = new ConcurrentLinkedQueue<>();
     private final AtomicLong lastFileNumber;
     private final Map<String, Disk.File> openFiles = new ConcurrentHashMap<>();
+    private final Map<String, Integer> keyVersionByName = new ConcurrentHashMap<>();
     private final Queue<String> obsoleteNames = new ConcurrentLinkedQueue<>();
     private final Queue<FileRange> unusedRanges = new ConcurrentLinkedQueue<>();
 
@@ -43,6 +43,8 @@ public final class FileDirectory {
 
     FileDirectory(StorageContext context, FileFormat format, long lastFileNumber) {
         this.format = format;
+        this.unsealedFormat = new FileFormat(format.pageBytes, format.hashSeed, false);
+        this.cipher = context.getCipher();
         this.allocator = context.environment().allocator();
         this.ioBufferBytes = Math.clamp(
                 Long.highestOneBit(context.settings().memoryBytes() / 1024), 4 * format.pageBytes, MAX_IO_BYTES);
@@ -54,23 +56,22 @@ public final class FileDirectory {
                 new PacedTask(context, context.environment().maintenanceExecutor(), this::shrinkObsoleteFile);
     }
 
-    /** The kernel drops the pages of a failed sync, so a repeated one would prove nothing, and the node must stop. */
-    public static void syncFile(Disk.File file, String name) {
-        try {
-            file.sync();
-        } catch (StorageException e) {
-            throw new StorageException(StorageException.Kind.FAILED, "cannot sync file=" + name, e);
-        }
+    /** Records a lower bound of a file's key versions, until its deletion. */
+    public void recordKeyVersion(String name, int keyVersion) {
+        keyVersionByName.put(name, keyVersion);
     }
 
-    /** Returns the numbers of the files whose names are {@code prefix} and a number, in descending order. */
-    public static List<Long> listFileNumbers(Disk disk, String prefix) {
-        Pattern pattern = Pattern.compile(prefix + "[1-9][0-9]{0,17}");
-        return disk.listFiles().stream()
-                .filter(pattern.asMatchPredicate())
-                .map(name -> Long.valueOf(name.substring(prefix.length())))
-                .sorted(Comparator.reverseOrder())
-                .toList();
+    void removeKeyVersion(String name) {
+        keyVersionByName.remove(name);
+    }
+
+    public boolean isOutdated(String name) {
+        return keyVersionByName.getOrDefault(name, Integer.MAX_VALUE) < cipher.getKeyVersion();
+    }
+
+    /** Counts the files that predate the current key, also those that are unfinished or obsolete. Does not block. */
+    public long countOutdatedFiles() {
+        return keyVersionByName.keySet().stream().filter(this::isOutdated).count();
     }
 
     /** The file stays open until it is deleted or the store closes. Creating the manifest that lists it makes its name durable. */
@@ -148,6 +149,7 @@ public final class FileDirectory {
         openFiles.remove(name);
         file.close();
         disk.deleteFile(name);
+        removeKeyVersion(name);
         obsoleteNames.remove();
         return DELETION_PERIOD_NANOS * size / DELETION_STEP_BYTES;
     }

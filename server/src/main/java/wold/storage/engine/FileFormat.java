@@ -8,13 +8,15 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
+import wold.crypto.RecordCipher;
 
 /**
  * The geometry and the hash function of one store's sorted files.
  *
  * <p>A file is a sequence of sections and a footer. A section is up to {@link #maxBlockCount} {@link Block}s, padding,
- * and an index page. That page holds a Bloom filter, an entry for each block, the block count and a CRC32C. An entry
+ * and an index page. That page holds a Bloom filter, an entry for each block and the block count. An entry
  * is 16 bytes of the block's first key, after the prefix that the whole section shares, and the block's end offset.
+ * Each block, index page and footer is a sealed record. Before data format 4, each had a CRC32C instead.
  */
 final class FileFormat {
     /** The shard, store version, table and partition key hash. The filter also holds this prefix of each key. */
@@ -24,6 +26,7 @@ final class FileFormat {
     static final int ENTRY_BYTES = ENTRY_KEY_BYTES + Integer.BYTES;
 
     private static final int FILTER_BITS_PER_HASH = 10;
+    private static final int OFFSET_BITS = 38;
     private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final ValueLayout.OfLong FILTER_WORD =
@@ -35,15 +38,20 @@ final class FileFormat {
     final long hashSeed;
     final int maxBlockCount;
     final int maxHashCount;
-    final int filterBytes;
+    final boolean isSealed;
+
+    private final int filterOffset;
+    private final int filterBytes;
     private final Hasher64 hasher;
 
-    FileFormat(int pageBytes, long hashSeed) {
+    FileFormat(int pageBytes, long hashSeed, boolean isSealed) {
+        this.isSealed = isSealed;
         this.pageBytes = pageBytes;
         this.hashSeed = hashSeed;
         this.hasher = Hashing.komihash5_0(hashSeed);
         this.maxBlockCount = pageBytes / 64;
-        this.filterBytes = pageBytes - maxBlockCount * ENTRY_BYTES - 2 * Integer.BYTES;
+        this.filterOffset = isSealed ? RecordCipher.HEADER_BYTES : 0;
+        this.filterBytes = getBlockCountOffset() - maxBlockCount * ENTRY_BYTES - filterOffset;
         this.maxHashCount = filterBytes * Byte.SIZE / FILTER_BITS_PER_HASH;
     }
 
@@ -53,19 +61,22 @@ final class FileFormat {
     }
 
     int getEntryOffset(int blockIndex) {
-        return filterBytes + blockIndex * ENTRY_BYTES;
+        return filterOffset + filterBytes + blockIndex * ENTRY_BYTES;
     }
 
     int getBlockCountOffset() {
-        return pageBytes - 2 * Integer.BYTES;
+        return pageBytes - Integer.BYTES - (isSealed ? RecordCipher.TAG_BYTES : Integer.BYTES);
     }
 
-    int getChecksumOffset() {
-        return pageBytes - Integer.BYTES;
+    /** Returns the context of the record at {@code offset} of a file. */
+    static long computeContext(long fileNumber, long offset) {
+        return (fileNumber << OFFSET_BITS) ^ offset;
     }
 
+    /** Applies to an index page that is not sealed. */
     boolean hasValidChecksum(byte[] page) {
-        return readInt(page, getChecksumOffset()) == computeChecksum(page, 0, getChecksumOffset());
+        int offset = pageBytes - Integer.BYTES;
+        return readInt(page, offset) == computeChecksum(page, 0, offset);
     }
 
     long hashKey(byte[] source, int offset, int length) {
@@ -126,7 +137,8 @@ final class FileFormat {
     }
 
     private int getWordOffset(int hash) {
-        return (int) ((Integer.toUnsignedLong(hash) * (filterBytes / Long.BYTES)) >>> Integer.SIZE) * Long.BYTES;
+        return filterOffset
+                + (int) ((Integer.toUnsignedLong(hash) * (filterBytes / Long.BYTES)) >>> Integer.SIZE) * Long.BYTES;
     }
 
     private static long createMask(int hash) {

@@ -37,12 +37,12 @@ final class IndexCache {
         synchronized (this) {
             long offset = findPage(file, sectionIndex);
             if (offset >= 0) {
-                return format.matchesFilter(pages, offset, hash);
+                return file.format.matchesFilter(pages, offset, hash);
             }
         }
         byte[] page = new byte[format.pageBytes];
         loadPage(file, sectionIndex, page);
-        return format.matchesFilter(MemorySegment.ofArray(page), 0, hash);
+        return file.format.matchesFilter(MemorySegment.ofArray(page), 0, hash);
     }
 
     /** Fills the part of {@code page} that follows the filter. May read the disk. */
@@ -50,7 +50,7 @@ final class IndexCache {
         synchronized (this) {
             long offset = findPage(file, sectionIndex);
             if (offset >= 0) {
-                int start = format.filterBytes;
+                int start = file.format.getEntryOffset(0);
                 MemorySegment.copy(pages, ValueLayout.JAVA_BYTE, offset + start, page, start, page.length - start);
                 return;
             }
@@ -95,7 +95,9 @@ final class IndexCache {
     private void loadPage(SortedFile file, int sectionIndex, byte[] page) {
         long offset = file.footer.sectionOffsets()[sectionIndex + 1] - page.length;
         file.file.read(ByteBuffer.wrap(page), offset);
-        if (!format.hasValidChecksum(page)) {
+        if (file.format.isSealed) {
+            file.openRecord(page, page.length, offset);
+        } else if (!format.hasValidChecksum(page)) {
             throw file.createChecksumFailure(offset);
         }
         synchronized (this) {

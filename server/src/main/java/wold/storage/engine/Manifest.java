@@ -8,11 +8,14 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.runtime.KeyRange;
 import wold.runtime.StorageException;
+import wold.storage.environment.NumberedFiles;
 import wold.storage.format.Envelope;
 
 /**
@@ -23,45 +26,52 @@ import wold.storage.format.Envelope;
  */
 record Manifest(long number, FileFormat format, StoreMetadata metadata, List<List<Entry>> partitions) {
     static final String NAME_PREFIX = "manifest-";
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
+    private static final int UNSEALED_VERSION = 2;
 
     /** The stored form of a {@link LiveFile}. */
     record Entry(SortedFile.Descriptor descriptor, List<KeyRange> deletedRanges, long deletedBytes) {}
 
     /** Returns the newest intact manifest. A newer file is the remainder of a change that was never completed. */
-    static Manifest readNewest(Disk disk) {
-        for (long number : FileDirectory.listFileNumbers(disk, NAME_PREFIX)) {
+    static Manifest readNewest(Disk disk, RecordCipher cipher) {
+        for (long number : NumberedFiles.listNumbers(disk, NAME_PREFIX)) {
             try (Disk.File file = disk.openFile(NAME_PREFIX + number)) {
                 byte[] content = new byte[Math.toIntExact(file.getSize())];
                 file.read(ByteBuffer.wrap(content), 0);
-                ByteReader body = Envelope.open(content, "manifest", VERSION);
+                boolean isSealed = content.length == 0 || content[0] != UNSEALED_VERSION;
+                ByteReader body = openBody(content, isSealed, cipher, number);
                 if (body != null) {
                     return new Manifest(
                             number,
-                            new FileFormat(body.readVarint(), body.readLong()),
+                            new FileFormat(body.readVarint(), body.readLong(), true),
                             readMetadata(body),
-                            readList(body, () -> readList(body, () -> readEntry(body))));
+                            readList(body, () -> readList(body, () -> readEntry(body, isSealed))));
                 }
             }
         }
         throw StorageException.createDamage("the store has no intact manifest");
     }
 
+    private static @Nullable ByteReader openBody(byte[] content, boolean isSealed, RecordCipher cipher, long number) {
+        if (!isSealed) {
+            return cipher.acceptsUnsealedFiles() ? Envelope.openAnyVersion(content) : null;
+        }
+        ByteReader record = Envelope.open(content, "manifest", VERSION);
+        byte[] plaintext =
+                record == null ? null : cipher.openCopy(record.readBytes(), FileFormat.computeContext(number, 0));
+        return plaintext == null ? null : new ByteReader(plaintext);
+    }
+
     /** Returns once the file is durable. */
-    void writeFile(Disk disk) {
-        ByteWriter writer =
-                Envelope.begin(VERSION).writeVarint(format.pageBytes).writeLong(format.hashSeed);
+    void writeFile(Disk disk, RecordCipher cipher) {
+        ByteWriter writer = new ByteWriter(256).writeVarint(format.pageBytes).writeLong(format.hashSeed);
         writeMetadata(writer);
         writeList(writer, partitions, entries -> writeList(writer, entries, entry -> writeEntry(writer, entry)));
-        try (Disk.File file = disk.openFile(NAME_PREFIX + number)) {
-            file.write(ByteBuffer.wrap(Envelope.appendChecksum(writer)), 0);
-            FileDirectory.syncFile(file, NAME_PREFIX + number);
-        } catch (StorageException e) {
-            if (e.getKind() == StorageException.Kind.FULL) {
-                disk.deleteFile(NAME_PREFIX + number);
-            }
-            throw e;
-        }
+        byte[] record = cipher.sealCopy(writer.toByteArray(), FileFormat.computeContext(number, 0));
+        NumberedFiles.createFile(
+                disk,
+                NAME_PREFIX + number,
+                Envelope.appendChecksum(Envelope.begin(VERSION).writeBytes(record)));
     }
 
     private void writeMetadata(ByteWriter writer) {
@@ -100,15 +110,22 @@ record Manifest(long number, FileFormat format, StoreMetadata metadata, List<Lis
         writer.writeVarint(descriptor.number())
                 .writeVarint(descriptor.footerOffset())
                 .writeVarint(descriptor.footerBytes())
-                .writeInt(descriptor.footerChecksum());
+                .writeInt(descriptor.footerChecksum())
+                .writeBoolean(descriptor.isSealed())
+                .writeVarint(descriptor.keyVersion());
         writeRanges(writer, entry.deletedRanges());
         writer.writeVarint(entry.deletedBytes());
     }
 
-    private static Entry readEntry(ByteReader reader) {
+    private static Entry readEntry(ByteReader reader, boolean hasKeyVersion) {
         return new Entry(
                 new SortedFile.Descriptor(
-                        reader.readVarlong(), reader.readVarlong(), reader.readVarint(), reader.readInt()),
+                        reader.readVarlong(),
+                        reader.readVarlong(),
+                        reader.readVarint(),
+                        reader.readInt(),
+                        hasKeyVersion && reader.readBoolean(),
+                        hasKeyVersion ? reader.readVarint() : 0),
                 readRanges(reader),
                 reader.readVarlong());
     }

@@ -2,6 +2,7 @@ package wold.storage.engine;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.runtime.KeyRange;
 import wold.runtime.StorageException;
@@ -10,12 +11,18 @@ import wold.runtime.StorageException;
 public final class SortedFile {
     public static final String NAME_PREFIX = "rows-";
 
-    /** What the manifest records of a file. */
-    record Descriptor(long number, long footerOffset, int footerBytes, int footerChecksum) {}
+    /**
+     * What the manifest records of a file.
+     *
+     * @param keyVersion the file has no record under an earlier key, and no row that was deleted before that key was created
+     */
+    record Descriptor(
+            long number, long footerOffset, int footerBytes, int footerChecksum, boolean isSealed, int keyVersion) {}
 
     final Descriptor descriptor;
     final FileFooter footer;
     final Disk.File file;
+    final FileFormat format;
 
     /** The {@link IndexCache} slot that last held each section's index page. That cache's lock guards it. */
     final int[] cacheSlots;
@@ -23,7 +30,11 @@ public final class SortedFile {
     /** The first 16 bytes of each boundary key, so that a search rarely follows a pointer. */
     private final long[] boundaryWords;
 
-    SortedFile(Descriptor descriptor, FileFooter footer, Disk.File file, int[] cacheSlots) {
+    private final RecordCipher cipher;
+
+    SortedFile(FileDirectory directory, Descriptor descriptor, FileFooter footer, Disk.File file, int[] cacheSlots) {
+        this.format = descriptor.isSealed() ? directory.format : directory.unsealedFormat;
+        this.cipher = directory.cipher;
         this.descriptor = descriptor;
         this.footer = footer;
         this.file = file;
@@ -46,8 +57,16 @@ public final class SortedFile {
         if (FileFormat.computeChecksum(encoded, 0, encoded.length) != descriptor.footerChecksum()) {
             throw StorageException.createDamage("the footer of file=" + name + " fails its checksum");
         }
-        FileFooter footer = FileFooter.decodeFooter(encoded);
-        return new SortedFile(descriptor, footer, file, new int[footer.boundaryKeys().length - 1]);
+        byte[] plaintext = descriptor.isSealed()
+                ? directory.cipher.openCopy(
+                        encoded, FileFormat.computeContext(descriptor.number(), descriptor.footerOffset()))
+                : encoded;
+        if (plaintext == null) {
+            throw StorageException.createDamage("the footer of file=" + name + " fails authentication");
+        }
+        FileFooter footer = FileFooter.decodeFooter(plaintext);
+        directory.recordKeyVersion(name, descriptor.keyVersion());
+        return new SortedFile(directory, descriptor, footer, file, new int[footer.boundaryKeys().length - 1]);
     }
 
     /** Returns a number that two files of one store share only if they hold the same keys. */
@@ -106,6 +125,13 @@ public final class SortedFile {
             }
         }
         return low;
+    }
+
+    /** Opens the record that was read from {@code offset} to the start of {@code array}. */
+    void openRecord(byte[] array, int length, long offset) {
+        if (!cipher.openRecord(array, 0, length, FileFormat.computeContext(descriptor.number(), offset))) {
+            throw createChecksumFailure(offset);
+        }
     }
 
     StorageException createChecksumFailure(long offset) {

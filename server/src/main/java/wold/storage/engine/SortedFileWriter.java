@@ -8,8 +8,10 @@ import net.jpountz.lz4.LZ4Compressor;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
+import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.runtime.Invariants;
+import wold.storage.environment.NumberedFiles;
 
 /**
  * Writes rows of one partition, in strictly ascending key order, to a new file. One thread at a time calls it, and a call
@@ -24,6 +26,7 @@ public final class SortedFileWriter {
     private final LongArrayList sectionOffsets = new LongArrayList();
     private final IntArrayList cacheSlots = new IntArrayList();
     private Disk.@Nullable File file;
+    private int keyVersion;
     private long fileOffset;
     private long rowCount;
     private long deletionCount;
@@ -52,7 +55,8 @@ public final class SortedFileWriter {
 
     private byte[] compressedRows = {};
 
-    SortedFileWriter(FileDirectory directory, boolean compressesBlocks) {
+    SortedFileWriter(FileDirectory directory, boolean compressesBlocks, int maxKeyVersion) {
+        this.keyVersion = maxKeyVersion;
         this.directory = directory;
         this.format = directory.format;
         this.fileNumber = directory.allocateFileNumber();
@@ -67,7 +71,8 @@ public final class SortedFileWriter {
         if (keyLength > Block.MAX_KEY_BYTES) {
             throw Invariants.createViolation("keyLength=%d exceeds %d", keyLength, Block.MAX_KEY_BYTES);
         }
-        boolean startsBlock = blockLength == 0 || blockLength + Block.ROW_HEADER_BYTES + byteCount > format.pageBytes;
+        boolean startsBlock = blockLength == 0
+                || blockLength + Block.ROW_HEADER_BYTES + byteCount > format.pageBytes + RecordCipher.HEADER_BYTES;
         if (startsBlock) {
             startBlock(Arrays.copyOfRange(source, keyOffset, keyOffset + keyLength), byteCount);
         }
@@ -109,12 +114,18 @@ public final class SortedFileWriter {
                 rowBytes,
                 keyHashSum,
                 compressesBlocks);
-        byte[] encoded = footer.encodeFooter();
+        byte[] encoded =
+                directory.cipher.sealCopy(footer.encodeFooter(), FileFormat.computeContext(fileNumber, fileOffset));
         openFile().writeUncached(ByteBuffer.wrap(Arrays.copyOf(encoded, alignToPage(encoded.length))), fileOffset);
-        FileDirectory.syncFile(openFile(), getName());
+        NumberedFiles.syncFile(openFile(), getName());
         var descriptor = new SortedFile.Descriptor(
-                fileNumber, fileOffset, encoded.length, FileFormat.computeChecksum(encoded, 0, encoded.length));
-        return new SortedFile(descriptor, footer, openFile(), cacheSlots.toIntArray());
+                fileNumber,
+                fileOffset,
+                encoded.length,
+                FileFormat.computeChecksum(encoded, 0, encoded.length),
+                true,
+                keyVersion);
+        return new SortedFile(directory, descriptor, footer, openFile(), cacheSlots.toIntArray());
     }
 
     /** Returns the size of the closed blocks. */
@@ -127,6 +138,8 @@ public final class SortedFileWriter {
         releaseOutput();
         if (file != null) {
             directory.scheduleDeletion(getName());
+        } else {
+            directory.removeKeyVersion(getName());
         }
     }
 
@@ -151,8 +164,11 @@ public final class SortedFileWriter {
             }
         } else if (boundaryKeys.isEmpty()) {
             boundaryKeys.add(firstKey);
+            keyVersion = Math.min(keyVersion, directory.cipher.getKeyVersion());
+            directory.recordKeyVersion(getName(), keyVersion);
         }
-        int maxBlockBytes = Math.max(format.pageBytes, Block.HEADER_BYTES + Block.ROW_HEADER_BYTES + firstRowBytes);
+        int maxBlockBytes = Math.max(format.pageBytes, Integer.BYTES + Block.ROW_HEADER_BYTES + firstRowBytes)
+                + RecordCipher.OVERHEAD_BYTES;
         // The padding and the index page may follow the block.
         reserveOutput(maxBlockBytes + 2 * format.pageBytes);
         if (block.length < maxBlockBytes) {
@@ -167,9 +183,10 @@ public final class SortedFileWriter {
         int byteCount = blockLength - Block.HEADER_BYTES;
         sectionRowBytes += byteCount;
         rowBytes += byteCount;
-        FileFormat.writeInt(block, Integer.BYTES, compressesBlocks && compressRows(byteCount) ? byteCount : 0);
-        FileFormat.writeInt(block, 0, FileFormat.computeChecksum(block, Integer.BYTES, blockLength - Integer.BYTES));
-        output.put(block, 0, blockLength);
+        FileFormat.writeInt(
+                block, RecordCipher.HEADER_BYTES, compressesBlocks && compressRows(byteCount) ? byteCount : 0);
+        blockLength += RecordCipher.TAG_BYTES;
+        appendRecord(block, blockLength);
         sectionLength += blockLength;
         FileFormat.writeInt(
                 indexPage,
@@ -201,10 +218,9 @@ public final class SortedFileWriter {
             System.arraycopy(key, prefixBytes, indexPage, format.getEntryOffset(i), byteCount);
         }
         FileFormat.writeInt(indexPage, format.getBlockCountOffset(), blockFirstKeys.size());
-        int checksumOffset = format.getChecksumOffset();
-        FileFormat.writeInt(indexPage, checksumOffset, FileFormat.computeChecksum(indexPage, 0, checksumOffset));
-        output.put(new byte[alignToPage(sectionLength) - sectionLength]).put(indexPage);
         cacheSlots.addInt(directory.indexCache.insertPage(fileNumber, cacheSlots.size(), indexPage));
+        output.put(new byte[alignToPage(sectionLength) - sectionLength]);
+        appendRecord(indexPage, indexPage.length);
         boundaryKeys.add(endKey);
         sectionOffsets.addLong(fileOffset + output.position());
         sectionLength = 0;
@@ -212,6 +228,12 @@ public final class SortedFileWriter {
         hashCount = 0;
         blockFirstKeys.clear();
         Arrays.fill(indexPage, (byte) 0);
+    }
+
+    /** Overwrites {@code record} with its sealed form. */
+    private void appendRecord(byte[] record, int length) {
+        directory.cipher.sealRecord(record, 0, length, FileFormat.computeContext(fileNumber, getOutputBytes()));
+        output.put(record, 0, length);
     }
 
     private void reserveOutput(int byteCount) {

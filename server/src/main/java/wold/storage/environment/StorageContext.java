@@ -1,5 +1,6 @@
 package wold.storage.environment;
 
+import wold.crypto.RecordCipher;
 import wold.runtime.FaultInjector;
 import wold.time.Clock;
 
@@ -9,4 +10,9 @@ public record StorageContext(
         StorageSettings settings,
         Clock clock,
         FaultInjector faults,
-        DiskMonitor monitor) {}
+        DiskMonitor monitor,
+        Keyring keyring) {
+    public RecordCipher getCipher() {
+        return keyring.getCipher();
+    }
+}

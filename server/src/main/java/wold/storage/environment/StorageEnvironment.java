@@ -22,6 +22,7 @@ import wold.runtime.Marker;
 public record StorageEnvironment(
         Disk disk,
         Marker marker,
+        EncryptionSettings encryption,
         LongFunction<MemorySegment> allocator,
         Consumer<MemorySegment> prefaulter,
         Executor logExecutor,
@@ -33,6 +34,7 @@ public record StorageEnvironment(
         return new StorageEnvironment(
                 newDisk,
                 marker,
+                encryption,
                 allocator,
                 prefaulter,
                 logExecutor,

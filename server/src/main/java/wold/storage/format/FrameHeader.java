@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the position in the log, from 1 without gaps
  * @param installCount how many snapshot installs the store had synced
  * @param frameBytes header, body, padding and the copy of the header
+ * @param bodyBytes the stored size of the body
+ * @param isSealed whether the body consists of the records of {@code FrameBody}; false before data format 4
+ * @param bodyChecksum 0 if the body is sealed
  */
 public record FrameHeader(
         long lineage,
@@ -21,16 +24,18 @@ public record FrameHeader(
         long installCount,
         int frameBytes,
         int bodyBytes,
-        int bodyChecksum) {
+        int bodyChecksum,
+        boolean isSealed) {
     public static final int BYTES = 56;
-    private static final long VERSION = 1;
+    private static final long VERSION = 2;
+    private static final long UNSEALED_VERSION = 1;
     private static final int CHECKSUM_OFFSET = BYTES - Integer.BYTES;
 
     /** Writes this header at index 0 of {@code target}, leaving its position alone. */
     public void write(ByteBuffer target) {
         ByteBuffer header = target.slice(0, BYTES);
         header.putLong(lineage)
-                .putLong(VERSION)
+                .putLong(isSealed ? VERSION : UNSEALED_VERSION)
                 .putLong(sequence)
                 .putLong(diskIdentity)
                 .putLong(installCount);
@@ -45,7 +50,10 @@ public record FrameHeader(
             return null;
         }
         ByteBuffer header = source.slice(index, BYTES).position(Long.BYTES);
-        Envelope.checkVersion("log", header.getLong(), VERSION);
+        long version = header.getLong();
+        if (version != UNSEALED_VERSION) {
+            Envelope.checkVersion("log", version, VERSION);
+        }
         return new FrameHeader(
                 lineage,
                 header.getLong(),
@@ -53,7 +61,8 @@ public record FrameHeader(
                 header.getLong(),
                 header.getInt(),
                 header.getInt(),
-                header.getInt());
+                header.getInt(),
+                version == VERSION);
     }
 
     public static int computeChecksum(ByteBuffer source, int index, int length) {

@@ -15,6 +15,7 @@ import wold.storage.format.FrameHeader;
 /** Appends and syncs one frame at a time. One thread at a time calls it. */
 public final class FrameWriter {
     private final LogSegments segments;
+    private final FrameBody body;
     private final Marker marker;
     private final LongFunction<MemorySegment> allocator;
     private final FaultInjector faults;
@@ -32,6 +33,7 @@ public final class FrameWriter {
 
     public FrameWriter(StorageContext context, LogSegments segments, Tail tail, long lineage, long diskIdentity) {
         this.segments = segments;
+        this.body = new FrameBody(context.getCipher());
         this.marker = context.environment().marker();
         this.allocator = context.environment().allocator();
         this.faults = context.faults();
@@ -50,26 +52,24 @@ public final class FrameWriter {
 
     /** Returns once the frame is durable and covered by the marker. Can be repeated after a full disk. */
     public FrameHeader writeFrame(List<ByteWriter> batches, long installCount) {
-        int bodyBytes = 0;
+        int plaintextBytes = 0;
         for (ByteWriter batch : batches) {
-            bodyBytes += batch.getLength();
+            plaintextBytes += batch.getLength();
         }
+        int bodyBytes = FrameBody.computeSealedBytes(plaintextBytes);
         int frameBytes = (2 * FrameHeader.BYTES + bodyBytes + blockBytes - 1) & -blockBytes;
         if (buffer.byteSize() < frameBytes) {
             buffer = allocator.apply(Long.highestOneBit(frameBytes) * 2);
         }
         ByteBuffer frame = buffer.asByteBuffer().limit(frameBytes).position(FrameHeader.BYTES);
-        for (ByteWriter batch : batches) {
-            frame.put(batch.getArray(), 0, batch.getLength());
-        }
+        body.sealBatches(batches, lastSequence + 1, frame);
         buffer.asSlice(frame.position(), frame.remaining()).fill((byte) 0);
-        int bodyChecksum = FrameHeader.computeChecksum(frame, FrameHeader.BYTES, bodyBytes);
-        FrameHeader header = new FrameHeader(
-                lineage, lastSequence + 1, diskIdentity, installCount, frameBytes, bodyBytes, bodyChecksum);
+        FrameHeader header =
+                new FrameHeader(lineage, lastSequence + 1, diskIdentity, installCount, frameBytes, bodyBytes, 0, true);
         header.write(frame);
         frame.put(frameBytes - FrameHeader.BYTES, frame, 0, FrameHeader.BYTES);
 
-        if (offset > 0 && offset + frameBytes > fileSize) {
+        if (offset > 0 && (offset + frameBytes > fileSize || segments.canReplaceOutdatedTail())) {
             // Without a spare the current segment grows, which is slower but never waits.
             Disk.File spare = segments.appendSpare(header.sequence());
             if (spare != null) {

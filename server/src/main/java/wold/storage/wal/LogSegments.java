@@ -5,21 +5,27 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageSettings;
 
 /**
  * The log's files: a chain of live segments, and spares that are zero-filled or hold obsolete frames. A file's first
- * frame gives its position in the chain, so recycling needs no rename. Any thread may call it.
+ * frame gives its position in the chain, so recycling needs no rename. A segment is outdated if it may hold frames under
+ * an earlier key. Any thread may call it.
  */
 public final class LogSegments {
     private static final String PREFIX = "log-";
     private static final int ZERO_FILL_BYTES = 1 << 20;
     private static final int SIZE_DOUBLING_COUNT = 6;
+
+    final RecordCipher cipher;
 
     private final Disk disk;
     private final StorageSettings settings;
@@ -27,6 +33,7 @@ public final class LogSegments {
     private final List<Link> chain = new ArrayList<>();
     private final List<Disk.File> spares = new ArrayList<>();
     private final Map<Disk.File, String> nameByFile = new HashMap<>();
+    private final Map<Disk.File, Integer> keyVersionByFile = new HashMap<>();
     private int nextFileNumber;
 
     /** A live segment. */
@@ -36,13 +43,14 @@ public final class LogSegments {
     public LogSegments(StorageContext context) {
         this.disk = context.environment().disk();
         this.settings = context.settings();
+        this.cipher = context.getCipher();
         this.zeros = context.environment()
                 .allocator()
                 .apply(Math.min(settings.maxSegmentBytes(), ZERO_FILL_BYTES))
                 .asByteBuffer();
         for (String name : disk.listFiles()) {
-            if (name.matches(PREFIX + "[0-9]{6}")) {
-                addSpare(disk.openFile(name), name);
+            if (name.matches(PREFIX + "[0-9]{6,9}")) {
+                addSpare(disk.openFile(name), name, context.keyring().getState().rewrittenVersion());
                 nextFileNumber = Math.max(nextFileNumber, Integer.parseInt(name.substring(PREFIX.length())) + 1);
             }
         }
@@ -61,10 +69,11 @@ public final class LogSegments {
         chain.add(link);
     }
 
-    /** Appends the largest spare to the chain and returns it, or returns null if there is none. */
+    /** Appends the best spare to the chain and returns it, or returns null if there is none. */
     synchronized Disk.@Nullable File appendSpare(long firstSequence) {
         Disk.File file = spares.stream()
-                .max(Comparator.comparingLong(Disk.File::getSize))
+                .max(Comparator.comparing((Disk.File spare) -> !isOutdated(spare))
+                        .thenComparingLong(Disk.File::getSize))
                 .orElse(null);
         if (file != null) {
             appendLink(new Link(file, firstSequence));
@@ -82,7 +91,7 @@ public final class LogSegments {
     /** Zero-fills a new spare, so that a sync into it changes no file metadata. Blocks; one caller at a time. */
     public void createSpare() {
         long size = settings.maxSegmentBytes() >> Math.max(0, SIZE_DOUBLING_COUNT - nextFileNumber);
-        String name = PREFIX + Integer.toString(1_000_000 + nextFileNumber).substring(1);
+        String name = String.format(Locale.ROOT, "%s%06d", PREFIX, nextFileNumber);
         Disk.File file = disk.openFile(name);
         boolean isFilled = false;
         try {
@@ -99,27 +108,60 @@ public final class LogSegments {
             }
         }
         nextFileNumber++;
-        addSpare(file, name);
+        addSpare(file, name, cipher.getKeyVersion());
     }
 
-    private synchronized void addSpare(Disk.File file, String name) {
+    private synchronized void addSpare(Disk.File file, String name, int keyVersion) {
+        keyVersionByFile.put(file, keyVersion);
         nameByFile.put(file, name);
         spares.add(file);
     }
 
     /** Deletes a spare, unless it is the only one. Blocks. */
     public void deleteSurplusSpare() {
+        deleteSpare(_ -> true);
+    }
+
+    /** Creates a current spare or deletes an outdated one, and returns false if neither is needed. Blocks; one caller at a time. */
+    public boolean replaceOutdatedSpare() {
+        if (hasCurrentSpare()) {
+            return deleteSpare(this::isOutdated);
+        }
+        createSpare();
+        return true;
+    }
+
+    public synchronized boolean canReplaceOutdatedTail() {
+        return isOutdated(chain.getLast().file()) && hasCurrentSpare();
+    }
+
+    public synchronized boolean hasOutdatedSegment() {
+        return keyVersionByFile.keySet().stream().anyMatch(this::isOutdated);
+    }
+
+    private synchronized boolean hasCurrentSpare() {
+        return !spares.stream().allMatch(this::isOutdated);
+    }
+
+    private synchronized boolean isOutdated(Disk.File file) {
+        return Objects.requireNonNull(keyVersionByFile.get(file)) < cipher.getKeyVersion();
+    }
+
+    private boolean deleteSpare(Predicate<Disk.File> isSelected) {
         Disk.File file;
         String name;
         synchronized (this) {
-            if (spares.size() < 2) {
-                return;
+            file = spares.stream().filter(isSelected).findFirst().orElse(null);
+            if (file == null || spares.size() < 2) {
+                return false;
             }
-            file = spares.removeFirst();
+            spares.remove(file);
+            keyVersionByFile.remove(file);
             name = Objects.requireNonNull(nameByFile.remove(file));
         }
         file.close();
         disk.deleteFile(name);
+        return true;
     }
 
     public synchronized void close() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
+import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.runtime.StorageException;
 import wold.storage.format.FrameHeader;
@@ -19,6 +20,7 @@ import wold.storage.wal.LogSegments.Link;
  * @param hasPartialFrame whether part of a further frame exists, which is either torn or damaged
  */
 public record RecoveredLog(
+        RecordCipher cipher,
         List<Link> chain,
         long firstSequence,
         FrameHeader lastHeader,
@@ -48,7 +50,7 @@ public record RecoveredLog(
                     "the log lacks frame sequence=" + firstSequence + ", where the store's checkpoint starts");
         }
 
-        FrameReader reader = new FrameReader(chain, lineage);
+        FrameReader reader = new FrameReader(segments.cipher, chain, lineage);
         FrameHeader lastHeader = null;
         long totalBytes = 0;
         for (FrameHeader header = reader.readFrame(); header != null; header = reader.readFrame()) {
@@ -69,12 +71,18 @@ public record RecoveredLog(
         lastFile.sync();
         chain.forEach(segments::appendLink);
         return new RecoveredLog(
-                chain, firstSequence, lastHeader, reader.offset, totalBytes, maxSequence == unreadSequence);
+                segments.cipher,
+                chain,
+                firstSequence,
+                lastHeader,
+                reader.offset,
+                totalBytes,
+                maxSequence == unreadSequence);
     }
 
     /** Passes the body of each frame to {@code consumer}. Several loops may do so at once. */
     public void replayFrames(Consumer<ByteReader> consumer) {
-        FrameReader reader = new FrameReader(chain, lastHeader.lineage());
+        FrameReader reader = new FrameReader(cipher, chain, lastHeader.lineage());
         while (reader.nextSequence <= lastHeader.sequence()) {
             FrameHeader header = reader.readFrame();
             if (header == null) {
@@ -82,7 +90,7 @@ public record RecoveredLog(
                         "log frame sequence=" + reader.nextSequence + " became unreadable during replay");
             }
             if (header.sequence() >= firstSequence) {
-                consumer.accept(new ByteReader(reader.body).wrap(reader.body, 0, header.bodyBytes()));
+                consumer.accept(new ByteReader(reader.body).wrap(reader.body, 0, reader.plaintextBytes));
             }
         }
     }
@@ -115,14 +123,17 @@ public record RecoveredLog(
     }
 
     private static final class FrameReader {
+        private final RecordCipher cipher;
         private final List<Link> chain;
         private final long lineage;
         private byte[] body = new byte[0];
+        private int plaintextBytes;
         private int linkIndex;
         private long offset;
         private long nextSequence;
 
-        FrameReader(List<Link> chain, long lineage) {
+        FrameReader(RecordCipher cipher, List<Link> chain, long lineage) {
+            this.cipher = cipher;
             this.chain = chain;
             this.lineage = lineage;
             this.nextSequence = chain.getFirst().firstSequence();
@@ -145,7 +156,8 @@ public record RecoveredLog(
             }
             ByteBuffer buffer = ByteBuffer.wrap(body, 0, header.bodyBytes());
             file.read(buffer, offset + FrameHeader.BYTES);
-            if (FrameHeader.computeChecksum(buffer, 0, header.bodyBytes()) != header.bodyChecksum()) {
+            plaintextBytes = FrameBody.openBody(cipher, header, body);
+            if (plaintextBytes == FrameBody.DAMAGED) {
                 return null;
             }
             offset += header.frameBytes();

@@ -200,6 +200,18 @@ public final class RetainedEntries {
         return defaultIndex;
     }
 
+    /** Returns the lowest index, or {@code defaultIndex} without entries. */
+    public long getFirstIndex(long defaultIndex) {
+        for (Segment segment : segments) {
+            for (int next = 0; next < segment.slotCount; next++) {
+                if (segment.getTag(next) != ABSENT) {
+                    return segment.firstIndex + next;
+                }
+            }
+        }
+        return defaultIndex;
+    }
+
     /** Returns the entries in index order. */
     public List<Entry> listEntries() {
         List<Entry> entries = new ArrayList<>();

@@ -113,6 +113,11 @@ public final class ShardState {
         return voteCount;
     }
 
+    /** Returns the index through which no attempt or vote remains, given that this state is as of {@code appliedIndex}. */
+    public long findFinishedIndex(long appliedIndex) {
+        return entries.getFirstIndex(appliedIndex + 1) - 1;
+    }
+
     public List<StoredAttempt> listAttempts() {
         return entries.listEntries().stream()
                 .filter(entry -> isBegin(entry.tag()))

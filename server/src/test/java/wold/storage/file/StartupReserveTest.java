@@ -6,14 +6,14 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wold.storage.FileStorage;
+import wold.storage.environment.EncryptionSettings;
 import wold.storage.environment.StorageEnvironment;
-import wold.storage.environment.StorageSettings;
 
 class StartupReserveTest {
     @Test
     void holdsSpaceUntilAStartFindsTheDiskFull(@TempDir Path root) {
         StorageEnvironment environment = FileStorage.createEnvironment(
-                root, root.resolve("marker"), StorageSettings.DEFAULT, () -> 0, (_, _) -> {});
+                root, root.resolve("marker"), EncryptionSettings.PLAINTEXT, () -> 0, (_, _) -> {});
         environment.shutdown().run();
         environment.disk().close();
 

@@ -56,6 +56,7 @@ final class ResetDriver {
     }
 
     void executePlan(ResetPlan plan) {
+        plan.orders().forEach(order -> cluster.timestamps.recordReset(order.shard(), order.generation()));
         executeOrders(plan, order -> order.shard() == plan.metadataShard());
         executeOrders(plan, order -> order.shard() != plan.metadataShard());
     }

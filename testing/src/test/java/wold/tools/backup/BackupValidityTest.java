@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.util.RawValue;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
+import wold.tools.encryption.FileCipher;
 
 /** A backup that succeeds is current, complete and restorable, whatever its items are. */
 class BackupValidityTest extends BackupTestBase {
@@ -263,8 +264,8 @@ class BackupValidityTest extends BackupTestBase {
     @Test
     void measuresABatchInBytesForTheRateLimit() throws IOException {
         String item = "{\"id\":{\"S\":\"" + "€".repeat(100) + "\"}}";
-        try (var reader =
-                new DataFileReader(writeExport("euros", List.of(item)).resolve("AWSDynamoDB/01/data/abc.json.gz"))) {
+        try (var reader = new DataFileReader(
+                writeExport("euros", List.of(item)).resolve("AWSDynamoDB/01/data/abc.json.gz"), FileCipher.PLAINTEXT)) {
             assertThat(reader.readBatch().byteCount()).isEqualTo(item.getBytes(UTF_8).length);
         }
     }

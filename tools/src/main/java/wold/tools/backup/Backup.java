@@ -84,7 +84,8 @@ final class Backup {
             directory.createDirectories(tables);
             log.printf("Created snapshot %s of %d tables.%n", name, tables.size())
                     .flush();
-            var exporter = new ShardExporter(cluster, placement, lease, directory.path(), throttle, progress);
+            var exporter =
+                    new ShardExporter(cluster, placement, lease, directory.path(), options.cipher, throttle, progress);
             List<BackupManifest.Table> exported = tables.stream()
                     .map(table -> new BackupManifest.Table(table, Collections.synchronizedList(new ArrayList<>())))
                     .toList();

@@ -15,6 +15,8 @@ import wold.node.backup.SnapshotApi;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
+import wold.tools.encryption.FileKeyOptions;
 
 @Command(
         name = "backup",
@@ -24,6 +26,11 @@ public final class BackupCommand implements Runnable {
 
     @Mixin
     private ClusterFileOption cluster = new ClusterFileOption();
+
+    @Mixin
+    private FileKeyOptions keyOptions = new FileKeyOptions();
+
+    FileCipher cipher = FileCipher.PLAINTEXT;
 
     @Option(names = "--output", required = true, paramLabel = "DIR", description = "A new or empty directory.")
     Path outputDirectory = Path.of("");
@@ -84,6 +91,7 @@ public final class BackupCommand implements Runnable {
         if (name != null && !name.matches("[A-Za-z0-9_.:-]{1,36}")) {
             throw new CommandException("--name must have 1 to 36 characters of [A-Za-z0-9_.:-], got \"" + name + "\"");
         }
+        cipher = keyOptions.createCipher();
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
         try (var client = new AdminClient(cluster.readFile())) {
             commandLine.getOut().println(new Backup(this, client, commandLine.getErr()).runBackup());

@@ -11,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.HexFormat;
 import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
 
 /**
  * One line of an export's {@code manifest-files.json}.
@@ -38,6 +39,18 @@ record DataFile(long itemCount, String md5Checksum, String etag, String dataFile
     /** Ignores the key's prefix, which names the export's location in a bucket and not the copy's. */
     Path resolvePath(Path exportDirectory) {
         return exportDirectory.resolve("data").resolve(dataFileS3Key.substring(dataFileS3Key.lastIndexOf('/') + 1));
+    }
+
+    /** Also checks the key, and authenticates an encrypted file. */
+    void verifyContent(Path exportDirectory, FileCipher cipher) {
+        verifyChecksum(exportDirectory);
+        try (var input = cipher.openInput(resolvePath(exportDirectory))) {
+            if (!cipher.keys().isEmpty()) {
+                input.transferTo(OutputStream.nullOutputStream());
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read data file " + resolvePath(exportDirectory), exception);
+        }
     }
 
     void verifyChecksum(Path exportDirectory) {

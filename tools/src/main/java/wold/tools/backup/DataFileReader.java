@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamContext;
 import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
 
 /** Reads the items of one data file, in batches that fit in a transaction. */
 final class DataFileReader implements AutoCloseable {
@@ -39,11 +39,11 @@ final class DataFileReader implements AutoCloseable {
     private final JsonParser parser;
     private long itemCount;
 
-    DataFileReader(Path path) throws IOException {
+    DataFileReader(Path path, FileCipher cipher) throws IOException {
         this.path = path;
         // Unlike a charset, a decoder reports malformed input.
         parser = JsonFiles.ITEM_MAPPER.createParser(new InputStreamReader(
-                new GZIPInputStream(Files.newInputStream(path), 16 << 10), StandardCharsets.UTF_8.newDecoder()));
+                new GZIPInputStream(cipher.openInput(path), 16 << 10), StandardCharsets.UTF_8.newDecoder()));
     }
 
     /** Returns the next items, or none at the end of the file. Every run must split a file into the same batches. */

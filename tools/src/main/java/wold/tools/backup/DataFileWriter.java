@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import wold.tools.encryption.FileCipher;
 
 /** Writes one gzipped file with a line {@code {"Item":...}} for each item. The first item creates the file. */
 final class DataFileWriter implements AutoCloseable {
@@ -27,12 +28,14 @@ final class DataFileWriter implements AutoCloseable {
     private final MessageDigest md5 = DataFile.createMd5();
     private final String key;
     private final Path path;
+    private final FileCipher cipher;
     private @Nullable OpenFile file;
     private long itemCount;
 
-    private record OpenFile(FileChannel channel, GZIPOutputStream gzip, OutputStream output) {}
+    private record OpenFile(FileChannel channel, OutputStream output) {}
 
-    DataFileWriter(Path backupDirectory, String key) {
+    DataFileWriter(Path backupDirectory, String key, FileCipher cipher) {
+        this.cipher = cipher;
         this.key = key;
         path = backupDirectory.resolve(key);
     }
@@ -52,8 +55,7 @@ final class DataFileWriter implements AutoCloseable {
         if (file == null) {
             return Optional.empty();
         }
-        file.output().flush();
-        file.gzip().finish();
+        file.output().close();
         file.channel().force(true);
         return Optional.of(DataFile.createFrom(itemCount, md5.digest(), key));
     }
@@ -63,18 +65,23 @@ final class DataFileWriter implements AutoCloseable {
                 path,
                 Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        var gzip = new GZIPOutputStream(new DigestOutputStream(Channels.newOutputStream(channel), md5), BUFFER_BYTES) {
-            {
-                def.setLevel(Deflater.BEST_SPEED);
-            }
-        };
-        return new OpenFile(channel, gzip, new BufferedOutputStream(gzip, BUFFER_BYTES));
+        var gzip =
+                new GZIPOutputStream(
+                        cipher.createOutput(new DigestOutputStream(Channels.newOutputStream(channel), md5)),
+                        BUFFER_BYTES) {
+                    {
+                        def.setLevel(Deflater.BEST_SPEED);
+                    }
+                };
+        return new OpenFile(channel, new BufferedOutputStream(gzip, BUFFER_BYTES));
     }
 
     @Override
     public void close() throws IOException {
         if (file != null) {
-            file.output().close();
+            try (var _ = file.channel()) {
+                file.output().close();
+            }
         }
     }
 }

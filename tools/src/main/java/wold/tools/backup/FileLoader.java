@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
 
 /** Loads data files into tables. It bounds the count and the size of the transactions of all files together. */
 final class FileLoader {
@@ -25,10 +26,12 @@ final class FileLoader {
     private final Semaphore requestPermits;
     private final Semaphore readPermits = new Semaphore(MAX_UNSENT_BATCHES, true);
     private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
+    private final FileCipher cipher;
     private final Throttle throttle;
     private final ProgressReporter progress;
 
-    FileLoader(int concurrency, Throttle throttle, ProgressReporter progress) {
+    FileLoader(int concurrency, FileCipher cipher, Throttle throttle, ProgressReporter progress) {
+        this.cipher = cipher;
         this.throttle = throttle;
         this.progress = progress;
         requestPermits = new Semaphore(concurrency);
@@ -38,7 +41,7 @@ final class FileLoader {
         Path path = file.resolvePath(export.directory());
         var failure = new AtomicReference<@Nullable Throwable>();
         var itemCount = new LongAdder();
-        try (var reader = new DataFileReader(path);
+        try (var reader = new DataFileReader(path, cipher);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Consumer<DataFileReader.Batch> insertBatch = batch -> {
                 try {

@@ -62,7 +62,7 @@ final class Restore {
         log.printf("Verifying the checksums of %d files.%n", tasks.size()).flush();
         runInParallel(
                 tasks,
-                task -> task.getFile().verifyChecksum(task.target().export().directory()));
+                task -> task.getFile().verifyContent(task.target().export().directory(), options.cipher));
         targets.forEach(target -> target.state().createTables());
         // A node whose map lacks the staging tables could report a transaction that their publication reverts as
         // committed.
@@ -219,7 +219,7 @@ final class Restore {
 
     private String loadFiles(List<FileTask> tasks, Throttle throttle) {
         try (var progress = new ProgressReporter(log, "files", tasks.size())) {
-            var loader = new FileLoader(options.concurrency, throttle, progress);
+            var loader = new FileLoader(options.concurrency, options.cipher, throttle, progress);
             runInParallel(tasks, task -> {
                 RestoreState state = task.target().state();
                 // Sending a smaller file again costs no more than recording it.

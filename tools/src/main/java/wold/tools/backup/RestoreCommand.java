@@ -20,6 +20,8 @@ import wold.item.TableDefinition.KeyAttribute;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
+import wold.tools.encryption.FileKeyOptions;
 
 @Command(name = "restore", description = "Create tables from a backup or a DynamoDB export. Run it again to resume.")
 public final class RestoreCommand implements Runnable {
@@ -27,6 +29,11 @@ public final class RestoreCommand implements Runnable {
 
     @Mixin
     private ClusterFileOption cluster = new ClusterFileOption();
+
+    @Mixin
+    private FileKeyOptions keyOptions = new FileKeyOptions();
+
+    FileCipher cipher = FileCipher.PLAINTEXT;
 
     @Option(names = "--input", required = true, paramLabel = "DIR", description = "The backup or the export.")
     Path inputDirectory = Path.of("");
@@ -74,6 +81,7 @@ public final class RestoreCommand implements Runnable {
                 .map(RestoreCommand::parseKey)
                 .toList();
         List<TableExport> exports = TableExport.readExports(inputDirectory, keys);
+        cipher = keyOptions.createCipher();
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
         try (var client = new AdminClient(cluster.readFile())) {
             commandLine

@@ -21,6 +21,7 @@ import wold.node.monitoring.ClusterReport;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
 
 /** Copies one shard of one table from a snapshot to a data file. Any thread may call it. */
 final class ShardExporter {
@@ -38,6 +39,7 @@ final class ShardExporter {
     private final ShardRanges ranges;
     private final SnapshotLease lease;
     private final Path backupDirectory;
+    private final FileCipher cipher;
     private final Throttle throttle;
     private final ProgressReporter progress;
 
@@ -46,8 +48,10 @@ final class ShardExporter {
             ClusterReport placement,
             SnapshotLease lease,
             Path backupDirectory,
+            FileCipher cipher,
             Throttle throttle,
             ProgressReporter progress) {
+        this.cipher = cipher;
         this.cluster = cluster;
         this.placement = placement;
         ranges = placement.createRangeTable();
@@ -68,7 +72,8 @@ final class ShardExporter {
                 .toList();
         Map<String, Object> request = new HashMap<>(Map.of(
                 "Epoch", lease.getEpoch(), "Nonce", lease.getNonce(shard), "TableName", tableName, "Shard", shard));
-        try (var writer = new DataFileWriter(backupDirectory, BackupDirectory.getDataFileKey(tableName, shard))) {
+        try (var writer =
+                new DataFileWriter(backupDirectory, BackupDirectory.getDataFileKey(tableName, shard), cipher)) {
             for (String nextToken; (nextToken = copyPage(request, followers, writer)) != null; ) {
                 request.put("NextToken", nextToken);
             }

@@ -148,7 +148,7 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    <T> T sendOperation(ClusterFile.Node node, String operation, Map<String, ?> request, Class<T> type)
+    public <T> T sendOperation(ClusterFile.Node node, String operation, Map<String, ?> request, Class<T> type)
             throws IOException {
         return OperatorApi.MAPPER.treeToValue(callNode(node, operation, request, Map.of(), OPERATION_TIMEOUT), type);
     }
@@ -163,7 +163,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Throws {@link IOException} if another node may do better, and {@link CommandException} for a refusal. */
-    private JsonNode callNode(
+    public JsonNode callNode(
             ClusterFile.Node node,
             String operation,
             Map<String, ?> request,

@@ -88,6 +88,9 @@ public final class ClusterDirectory {
         }
         PrivateFiles.writeText(path.resolve(FOUNDERS_FILE), FoundersFile.formatText(founders));
         PrivateFiles.writeText(path.resolve(BOOTSTRAP_PENDING_FILE), "`wold cluster found` deletes this file.\n");
+        if (Files.notExists(path.resolve(MasterKeyFile.NAME))) {
+            MasterKeyFile.addKey(path.resolve(MasterKeyFile.NAME));
+        }
         String clusterId = UUID.randomUUID().toString();
         AccessKey key = new AccessKey(file.accessKeyId(), file.secretAccessKey(), true, true);
         PrivateFiles.writeText(

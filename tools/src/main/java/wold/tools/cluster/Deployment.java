@@ -167,6 +167,7 @@ public record Deployment(
                         hostDirectory.resolve(name), directory.getPath().resolve(name));
             }
         }
+        MasterKeyFile.copyToHost(directory, hostDirectory);
         for (ClusterFile.Node node : nodes) {
             Path configFile = hostDirectory.resolve(node.name() + ".toml");
             if (!Files.exists(configFile)) {
@@ -178,7 +179,11 @@ public record Deployment(
                         seeds.stream().filter(seed -> seed.id() != node.id()).toList();
                 PrivateFiles.writeText(
                         configFile,
-                        ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, otherSeeds, true));
+                        ConfigFiles.formatNode(
+                                ClusterDirectory.createMember(node),
+                                MasterKeyFile.addSetting(directory, settings),
+                                otherSeeds,
+                                true));
             }
         }
     }

@@ -315,7 +315,11 @@ public final class LocalCluster implements AutoCloseable {
                 resources.canAffordWarmUp(nodeCount));
         PrivateFiles.writeText(
                 getConfigFile(node.name()),
-                ConfigFiles.formatNode(ClusterDirectory.createMember(node), settings, seeds, tls));
+                ConfigFiles.formatNode(
+                        ClusterDirectory.createMember(node),
+                        MasterKeyFile.addSetting(directory, settings),
+                        seeds,
+                        tls));
         if (tls) {
             new ClusterCertificates(directory)
                     .issueNodeCertificate(node, SITES, directory.getPath().resolve(node.name()));

@@ -2,6 +2,7 @@ package wold.tools.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -22,6 +23,23 @@ final class PrivateFiles {
             Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
             Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + file, exception);
+        }
+    }
+
+    /** Like {@link #writeText}, but keeps the owner and a symbolic link, and makes the new name durable. */
+    static void replaceSecret(Path file, String text) {
+        try {
+            Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+            var owner = Files.exists(target) ? Files.getOwner(target) : null;
+            writeText(target, text);
+            if (owner != null) {
+                Files.setOwner(target, owner);
+            }
+            try (var directory = FileChannel.open(target.resolveSibling("."))) {
+                directory.force(true);
+            }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write " + file, exception);
         }

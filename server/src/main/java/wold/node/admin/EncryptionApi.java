@@ -1,0 +1,112 @@
+package wold.node.admin;
+
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tools.jackson.core.JacksonException;
+import wold.gateway.api.ApiError;
+import wold.gateway.http.Response;
+import wold.node.Node;
+import wold.node.NodeLoop;
+import wold.node.StartupException;
+import wold.node.config.NodeConfig;
+import wold.raft.ReplicaStatus;
+import wold.runtime.StorageException;
+import wold.storage.file.FileDisk;
+import wold.transaction.replica.ShardState;
+
+/** The operations of {@code wold encryption} and {@code wold purge}, each of which concerns one node. */
+public final class EncryptionApi {
+    private static final int MAX_REQUESTED_VERSION = 1_000_000_000;
+
+    private final Node node;
+    private final NodeConfig config;
+
+    /** A key command can block it for seconds. The gateways' limits on waiting requests bound its queue. */
+    private final Executor executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("encryption-api").daemon().factory());
+
+    public EncryptionApi(Node node, NodeConfig config) {
+        this.node = node;
+        this.config = config;
+    }
+
+    void describeEncryption(byte[] unusedBody, Consumer<Response> callback) {
+        respondWith(this::createReport, callback);
+    }
+
+    void reloadMasterKeys(byte[] unusedBody, Consumer<Response> callback) {
+        respondWith(
+                () -> node.getKeyRotation()
+                        .replaceMasterKeys(config.masterKeySource().readKeys())
+                        .join(),
+                callback);
+    }
+
+    void rotateDataKey(byte[] jsonBody, Consumer<Response> callback) {
+        int version;
+        try {
+            version =
+                    OperatorApi.MAPPER.readTree(jsonBody).path("MinKeyVersion").intValue();
+        } catch (JacksonException _) {
+            version = 0;
+        }
+        if (version < 1 || version > MAX_REQUESTED_VERSION) {
+            callback.accept(ApiError.VALIDATION.toResponse(
+                    "Expected a JSON object with a MinKeyVersion from 1 to " + MAX_REQUESTED_VERSION));
+            return;
+        }
+        node.getKeyRotation().requestKeyVersion(version);
+        callback.accept(Response.EMPTY_JSON);
+    }
+
+    private void respondWith(Supplier<Object> operation, Consumer<Response> callback) {
+        executor.execute(() -> {
+            try {
+                callback.accept(Response.createJson(200, OperatorApi.MAPPER.writeValueAsBytes(operation.get())));
+            } catch (StartupException | CompletionException exception) {
+                Throwable cause = exception.getCause() instanceof IllegalStateException refusal ? refusal : exception;
+                callback.accept(ApiError.VALIDATION.toResponse(String.valueOf(cause.getMessage())));
+            } catch (StorageException exception) {
+                callback.accept(ApiError.UNAVAILABLE.toResponse(String.valueOf(exception.getMessage())));
+            }
+        });
+    }
+
+    private EncryptionReport createReport() {
+        return new EncryptionReport(
+                config.identity().self().id(),
+                node.getKeyRotation().getStatus(),
+                FileDisk.listQuarantinedStates(config.dataDirectory()).size(),
+                node.getMap().deletedTables().entries().stream()
+                        .map(entry -> entry.table().name())
+                        .toList(),
+                node
+                        .queryLoops(loop -> loop.getRaft().listStatuses().stream()
+                                .map(status -> describeReplica(loop, status))
+                                .toList())
+                        .join()
+                        .stream()
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    private EncryptionReport.Replica describeReplica(NodeLoop loop, ReplicaStatus status) {
+        ShardState state = loop.getTransactions().findState(status.shard());
+        return state == null
+                ? new EncryptionReport.Replica(status.shard(), status.lastIndex(), -1, 0, false)
+                : new EncryptionReport.Replica(
+                        status.shard(),
+                        status.lastIndex(),
+                        status.waitReason() == ReplicaStatus.WaitReason.NONE
+                                ? state.findFinishedIndex(status.appliedIndex())
+                                : -1,
+                        node.getMap().topology().getRanges().isDataShard(status.shard())
+                                ? state.getLedger().getRecordCount()
+                                : 0,
+                        state.getSnapshot().getState().isOpen());
+    }
+}
