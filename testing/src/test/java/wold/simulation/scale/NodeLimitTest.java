@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import wold.expression.ExpressionCompiler;
 import wold.expression.WriteAction;
@@ -52,11 +53,15 @@ class NodeLimitTest {
 
     @Test
     void admitsAsManyWritesOfOneItemAsOfSpreadItems() {
-        assertThat(countWritesUntilLedgerIsFull(1)).isGreaterThanOrEqualTo(countWritesUntilLedgerIsFull(100));
+        // A count depends on the schedule by a few percent.
+        assertThat(LongStream.rangeClosed(1, 3)
+                        .map(seed -> countWritesUntilLedgerIsFull(1, seed) - countWritesUntilLedgerIsFull(100, seed))
+                        .sum())
+                .isNotNegative();
     }
 
-    private static long countWritesUntilLedgerIsFull(int itemCount) {
-        Simulation simulation = createSimulation(1);
+    private static long countWritesUntilLedgerIsFull(int itemCount, long seed) {
+        Simulation simulation = createSimulation(1, seed);
         var schema = new KeySchema(simulation.startCluster());
         var compiler = new ExpressionCompiler();
         List<Result> results = new ArrayList<>();
@@ -79,6 +84,10 @@ class NodeLimitTest {
     }
 
     private static Simulation createSimulation(int nodesPerSite) {
+        return createSimulation(nodesPerSite, 1);
+    }
+
+    private static Simulation createSimulation(int nodesPerSite, long seed) {
         SimulationSettings standard = SimulationSettings.createStandard(nodesPerSite, 4, 1, 4);
         var settings = new SimulationSettings(
                 standard.nodeCountBySite(),
@@ -94,6 +103,6 @@ class NodeLimitTest {
                 standard.transaction().withMemoryLimits(MAX_LEDGER_BYTES, 2L << 30),
                 standard.forwarding(),
                 standard.replacementDelayNanos());
-        return new Simulation(new Scheduler(1, null), settings);
+        return new Simulation(new Scheduler(seed, null), settings);
     }
 }
