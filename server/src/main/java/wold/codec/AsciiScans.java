@@ -61,6 +61,22 @@ public final class AsciiScans {
         }
     }
 
+    /** Returns a hash of the first and the last eight bytes of a range, whose high bits are the best. */
+    public static int hashEnds(byte[] bytes, int start, int end) {
+        long firstWord = (long) LONG_VIEW.get(bytes, start);
+        long lastWord = (long) LONG_VIEW.get(bytes, end - Long.BYTES);
+        return (int) (((firstWord + Long.rotateLeft(lastWord, 29)) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+    }
+
+    /** Compares {@code expected}, whose length is a multiple of eight, in a time that does not depend on the content. */
+    public static boolean equalsInConstantTime(byte[] expected, byte[] actual, int actualOffset) {
+        long differences = 0;
+        for (int offset = 0; offset < expected.length; offset += Long.BYTES) {
+            differences |= (long) LONG_VIEW.get(expected, offset) ^ (long) LONG_VIEW.get(actual, actualOffset + offset);
+        }
+        return differences == 0;
+    }
+
     private static boolean isPlain(byte character) {
         return character >= ' ' && character <= '~' && character != '"' && character != '\\';
     }

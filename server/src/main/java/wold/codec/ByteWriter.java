@@ -107,7 +107,8 @@ public final class ByteWriter {
         return value == null ? writeByte(0) : writeVarint(value.length + 1L).writeRaw(value, 0, value.length);
     }
 
-    private void ensureCapacity(int count) {
+    /** Makes room for {@code count} further bytes in the backing array. */
+    public void ensureCapacity(int count) {
         if (array.length - length < count) {
             array = Arrays.copyOf(array, Math.max(array.length * 2, length + count));
         }

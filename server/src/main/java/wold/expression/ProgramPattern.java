@@ -1,9 +1,10 @@
 package wold.expression;
 
+import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
-import wold.item.ItemWriter;
+import wold.item.Encoding;
 import wold.item.ScalarList;
 import wold.item.Value;
 import wold.item.ValueType;
@@ -20,6 +21,12 @@ public final class ProgramPattern {
 
     /** Pairs of an offset in {@link #literals} and the step that follows the bytes before it. */
     private final int[] steps;
+
+    /** The largest number of steps that have the same variable. */
+    private final int maxUseCount;
+
+    /** Scratch space for the open containers of {@link #createProgram}. */
+    private final int[] containerEnds;
 
     /** {@code program} was compiled with one of the distinct {@code markers} in place of each variable. */
     public ProgramPattern(byte[] program, ScalarList markers) {
@@ -42,25 +49,49 @@ public final class ProgramPattern {
                 .writeRaw(program, position, program.length - position)
                 .toByteArray();
         steps = builder.steps().toIntArray();
-    }
-
-    /** Returns the program that the compiler would return for an action with these {@code variables}. */
-    public byte[] createProgram(ScalarList variables, ItemWriter scratch) {
-        scratch.reset();
-        int position = 0;
-        for (int index = 0; index < steps.length; index += 2) {
-            scratch.writeEncoded(literals, position, steps[index]);
-            position = steps[index];
-            int step = steps[index + 1];
-            if (step >= 0) {
-                variables.copyValue(step, scratch);
-            } else if (step == END_CONTAINER) {
-                scratch.endSortedContainer();
-            } else {
-                scratch.beginContainer(step == BEGIN_MAP ? ValueType.M : ValueType.L);
+        int[] useCounts = new int[markers.getCount()];
+        int containerCount = 0;
+        for (int index = 1; index < steps.length; index += 2) {
+            if (steps[index] >= 0) {
+                useCounts[steps[index]]++;
+            } else if (steps[index] == END_CONTAINER) {
+                containerCount++;
             }
         }
-        return scratch.writeEncoded(literals, position, literals.length).toByteArray();
+        maxUseCount = Arrays.stream(useCounts).max().orElse(0);
+        containerEnds = new int[containerCount];
+    }
+
+    /**
+     * Returns the program that the compiler would return for an action with these {@code variables}. It is written from its
+     * end, so the length of each container is known before its header.
+     */
+    public byte[] createProgram(ScalarList variables, ByteWriter scratch) {
+        int end = literals.length
+                + maxUseCount * variables.getEncodedLength()
+                + steps.length / 2 * Encoding.MAX_HEADER_BYTES;
+        scratch.truncate(0).ensureCapacity(end);
+        byte[] target = scratch.getArray();
+        int position = end;
+        int literalEnd = literals.length;
+        int depth = 0;
+        for (int index = steps.length - 2; index >= 0; index -= 2) {
+            int literalLength = literalEnd - steps[index];
+            literalEnd -= literalLength;
+            position -= literalLength;
+            System.arraycopy(literals, literalEnd, target, position, literalLength);
+            int step = steps[index + 1];
+            if (step >= 0) {
+                position = variables.prependValue(step, target, position);
+            } else if (step == END_CONTAINER) {
+                containerEnds[depth++] = position;
+            } else {
+                ValueType type = step == BEGIN_MAP ? ValueType.M : ValueType.L;
+                position = Encoding.prependHeader(target, position, type, containerEnds[--depth] - position);
+            }
+        }
+        System.arraycopy(literals, 0, target, position - literalEnd, literalEnd);
+        return Arrays.copyOfRange(target, position - literalEnd, end);
     }
 
     private record Builder(ByteWriter literals, IntArrayList steps, ScalarList markers) {

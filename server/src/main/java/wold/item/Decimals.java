@@ -47,7 +47,38 @@ final class Decimals {
         if (negative || (length > 0 && text[position] == '+')) {
             position++;
         }
-        int mantissaStart = position;
+        int integerEnd = parseInteger(text, position, end, negative, target, targetOffset);
+        return integerEnd >= 0 ? integerEnd : parseDecimal(text, offset, position, end, target, targetOffset);
+    }
+
+    /** Returns -1 unless the text is at most {@link #MAX_PRECISION} digits without a leading zero. */
+    private static int parseInteger(
+            byte[] text, int start, int end, boolean negative, byte[] target, int targetOffset) {
+        int digitCount = end - start;
+        if (digitCount == 0 || digitCount > MAX_PRECISION || text[start] == '0') {
+            return -1;
+        }
+        target[targetOffset] = encodeExponent((digitCount - 1) >> 1, negative);
+        int output = targetOffset + 1;
+        int significantEnd = output;
+        for (int position = start - (digitCount & 1); position < end; position += 2) {
+            int tens = position < start ? 0 : text[position] - '0';
+            int units = text[position + 1] - '0';
+            if ((tens | units | (9 - tens) | (9 - units)) < 0) {
+                return -1;
+            }
+            target[output++] = encodeDigit(tens * 10 + units, negative);
+            significantEnd = (tens | units) == 0 ? significantEnd : output;
+        }
+        return writeTerminator(target, significantEnd, negative);
+    }
+
+    /** The text starts at {@code offset}, where it may have a sign. */
+    private static int parseDecimal(
+            byte[] text, int offset, int mantissaStart, int end, byte[] target, int targetOffset) {
+        int length = end - offset;
+        boolean negative = length > 0 && text[offset] == '-';
+        int position = mantissaStart;
         int pointIndex = -1;
         int firstNonZero = -1;
         int lastNonZero = -1;

@@ -18,7 +18,7 @@ import java.util.Arrays;
  * is one M value.
  */
 public final class Encoding {
-    static final int MAX_HEADER_BYTES = 6;
+    public static final int MAX_HEADER_BYTES = 6;
     private static final int LENGTH_BITS = 4;
     private static final int EXTENDED_LENGTH = 15;
 
@@ -78,6 +78,13 @@ public final class Encoding {
         }
         int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros((payloadLength - EXTENDED_LENGTH) | 1);
         return 1 + (bitCount + 6) / 7;
+    }
+
+    /** Writes a header that ends at {@code payloadOffset}, and returns its offset. */
+    public static int prependHeader(byte[] target, int payloadOffset, ValueType type, int payloadLength) {
+        int offset = payloadOffset - getHeaderLength(payloadLength);
+        writeHeader(target, offset, type, payloadLength);
+        return offset;
     }
 
     /** Writes a header and returns the offset of the payload. */

@@ -76,13 +76,14 @@ public final class KeySchema {
         ByteReader reader = new ByteReader(key);
         reader.skip(KeyLayout.PREFIX_BYTES);
         int partitionLength = reader.readVarint();
-        ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
-        writer.writeValue(partitionKey.name())
+        ItemWriter writer = new ItemWriter(key.length + partitionKey.name().getEncodedLength())
+                .beginContainer(ValueType.M)
+                .writeValue(partitionKey.name())
                 .writeScalar(partitionKey.type(), key, reader.skip(partitionLength), partitionLength);
-        if (sortKey != null) {
-            writer.writeValue(sortKey.name())
-                    .writeScalar(sortKey.type(), key, reader.getPosition(), reader.getRemaining());
+        if (sortKey == null) {
+            return writer.endSortedContainer().toByteArray();
         }
+        writer.writeValue(sortKey.name()).writeScalar(sortKey.type(), key, reader.getPosition(), reader.getRemaining());
         return writer.endContainer().toByteArray();
     }
 

@@ -34,9 +34,11 @@ public final class ScalarList {
         return Value.wrap(writer.getArray(), offsets[index]);
     }
 
-    public void copyValue(int index, ItemWriter target) {
-        target.writeEncoded(
-                writer.getArray(), offsets[index], index + 1 < count ? offsets[index + 1] : writer.getLength());
+    /** Copies a value so that it ends at {@code targetEnd}, and returns its offset in {@code target}. */
+    public int prependValue(int index, byte[] target, int targetEnd) {
+        int length = (index + 1 < count ? offsets[index + 1] : writer.getLength()) - offsets[index];
+        System.arraycopy(writer.getArray(), offsets[index], target, targetEnd - length, length);
+        return targetEnd - length;
     }
 
     /** Returns the index of the first value that equals {@code value}, or -1. */

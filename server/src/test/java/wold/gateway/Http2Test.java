@@ -313,6 +313,18 @@ class Http2Test {
     }
 
     @Test
+    void endsConnectionAfterWholeRequestInsideHeaderBlock() throws IOException {
+        String unfinishedHeaders = "000001010000000001" + "83";
+        String request = "000003010400000003" + "838684" + "000002000100000003" + "7b7d";
+        try (var socket = new Socket(server.address.getAddress(), server.address.getPort())) {
+            socket.getOutputStream().write(PREFACE.getBytes(UTF_8));
+            socket.getOutputStream().write(HexFormat.of().parseHex(unfinishedHeaders + request));
+            assertThat(HexFormat.of().formatHex(socket.getInputStream().readAllBytes()))
+                    .endsWith("000008070000000000" + "00000000" + "00000001");
+        }
+    }
+
+    @Test
     void releasesEverythingAfterRandomFrames() throws Exception {
         var random = new SplittableRandom(3);
         for (int round = 0; round < 300; round++) {

@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -15,6 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import wold.item.Digest;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
 
 /** Compares a gateway that has learned the patterns of a request's actions with one that has never seen them. */
 class RequestPatternsTest {
@@ -107,6 +114,27 @@ class RequestPatternsTest {
         return VALUE.matcher(request)
                 .replaceAll(value -> Matcher.quoteReplacement(
                         random.nextInt(4) > 0 ? value.group() : REPLACEMENTS.get(random.nextInt(REPLACEMENTS.size()))));
+    }
+
+    @Test
+    void keepsThePayloadDigestAndKeyLocatorsOfRelease030() {
+        Set<String> submissions = new HashSet<>();
+        var fixture = new GatewayFixture(new InMemoryDatabase() {
+            @Override
+            public void writeTransaction(
+                    Digest token,
+                    Digest payload,
+                    List<Operation> writes,
+                    long[] keyLocators,
+                    Consumer<Result> callback) {
+                submissions.add(payload.high() + " " + payload.low() + " " + Arrays.toString(keyLocators));
+                super.writeTransaction(token, payload, writes, keyLocators, callback);
+            }
+        });
+        for (int count = 0; count < 400; count++) {
+            describeEffect(fixture, PURCHASE);
+        }
+        assertThat(submissions).containsExactly("5746746979064576396 -3635014691313596927 [0, 1048581, 0, 0]");
     }
 
     @Test

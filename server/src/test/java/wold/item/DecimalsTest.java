@@ -85,7 +85,25 @@ class DecimalsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"", "-", ".", "+.", " 1", "1 ", "NaN", "Infinity", "1e", "1e+", "e1", "1.2.3", "1e1.5", "0x1"})
+            strings = {
+                "",
+                "-",
+                ".",
+                "+.",
+                " 1",
+                "1 ",
+                "NaN",
+                "Infinity",
+                "1e",
+                "1e+",
+                "e1",
+                "1.2.3",
+                "1e1.5",
+                "0x1",
+                "1:",
+                "1/1",
+                "1é"
+            })
     void rejectsMalformedText(String text) {
         assertThatThrownBy(() -> parseNumber(text)).hasMessageContaining("cannot be converted to a numeric value");
     }
@@ -95,6 +113,7 @@ class DecimalsTest {
         "1e126,overflow",
         "-1e18446744073709551616,overflow",
         "9e-131,underflow",
+        "100000000000000000000000000000000000001,38 significant digits",
         "1.00000000000000000000000000000000000001,38 significant digits"
     })
     void rejectsNumbersOutsideTheRange(String text, String message) {

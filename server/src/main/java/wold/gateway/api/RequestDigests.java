@@ -37,10 +37,7 @@ public final class RequestDigests {
 
     /** {@code keyAttributes} is null if {@code program} contains them. */
     public void addPayloadAction(String tableName, byte[] program, byte @Nullable [] keyAttributes) {
-        input.writeByte(tableName.length());
-        for (int index = 0; index < tableName.length(); index++) {
-            input.writeByte(tableName.charAt(index));
-        }
+        input.writeByte(tableName.length()).writeAscii(tableName);
         input.writeBytes(program).writeNullableBytes(keyAttributes);
     }
 

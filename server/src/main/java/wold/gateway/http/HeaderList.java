@@ -49,7 +49,12 @@ final class HeaderList {
     }
 
     void addHeader(HeaderName name, AsciiString value) {
-        headerBytes += HEADER_OVERHEAD_BYTES + name.text().length() + value.length();
+        addHeader(name, value, name.text().length() + value.length());
+    }
+
+    /** {@code textBytes} is the length of the name and the value, neither of which is read. */
+    void addHeader(HeaderName name, AsciiString value, int textBytes) {
+        headerBytes += HEADER_OVERHEAD_BYTES + textBytes;
         if (name.hasSlot() && entries[name.slot()] == null) {
             entries[name.slot()] = value;
             return;

@@ -1,15 +1,10 @@
 package wold.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2HeadersDecoder;
 import io.netty.util.AsciiString;
-import java.util.Arrays;
 import wold.codec.ByteReader;
 import wold.codec.DecodingException;
 import wold.gateway.http.HpackTable.Field;
@@ -17,7 +12,7 @@ import wold.gateway.http.HpackTable.NameKind;
 
 /**
  * Decodes one connection's header blocks (RFC 7541) into {@link HeaderList}s, without copying the values that are not
- * indexed. Netty decodes Huffman-coded strings. journal/libraries.md compares this with Netty's decoder.
+ * indexed. journal/libraries.md compares this with Netty's decoder.
  */
 final class HpackDecoder {
     private static final int INDEXED = 0x80;
@@ -26,12 +21,9 @@ final class HpackDecoder {
     private static final int HUFFMAN_CODED = 0x80;
     private static final int MAX_INTEGER = 1 << 24;
 
-    /** Starts a header that is not indexed and is named {@code user-agent}. */
-    private static final byte[] LITERAL_PREFIX = {0x0F, 0x2B};
-
     private final HpackTable table = new HpackTable();
-    private final ByteReader block = new ByteReader(LITERAL_PREFIX);
-    private final Http2HeadersDecoder huffmanDecoder = new DefaultHttp2HeadersDecoder(false, MAX_INTEGER);
+    private final ByteReader block = new ByteReader(Exchange.NO_BYTES);
+    private final HuffmanDecoder huffmanDecoder = new HuffmanDecoder();
 
     /** Consumes {@code input}. After a stream error the table is current, so the connection remains usable. */
     void decodeBlock(int streamId, ByteBuf input, HeaderList headers) throws Http2Exception {
@@ -58,7 +50,7 @@ final class HpackDecoder {
                 }
                 listBytes += field.sizeBytes();
                 if (listBytes <= HttpSettings.MAX_HEADER_BYTES) {
-                    headers.addHeader(field.name(), field.value());
+                    headers.addHeader(field.name(), field.value(), field.getTextBytes());
                 }
             }
         } catch (DecodingException e) {
@@ -94,15 +86,8 @@ final class HpackDecoder {
         int length = readInteger(firstByte, HUFFMAN_CODED - 1);
         int offset = block.skip(length);
         return firstByte >= HUFFMAN_CODED
-                ? decodeHuffman(start, block.getPosition() - start)
+                ? huffmanDecoder.decodeString(block.getArray(), start, offset, offset + length)
                 : new AsciiString(block.getArray(), offset, length, isCopied);
-    }
-
-    private AsciiString decodeHuffman(int offset, int length) throws Http2Exception {
-        byte[] literal = Arrays.copyOf(LITERAL_PREFIX, LITERAL_PREFIX.length + length);
-        System.arraycopy(block.getArray(), offset, literal, LITERAL_PREFIX.length, length);
-        return AsciiString.of(
-                huffmanDecoder.decodeHeaders(1, Unpooled.wrappedBuffer(literal)).get(HttpHeaderNames.USER_AGENT));
     }
 
     private int readInteger(int firstByte, int prefixMask) throws Http2Exception {

@@ -47,6 +47,10 @@ final class HpackTable {
                     nameText.length() + value.length() + ENTRY_OVERHEAD_BYTES);
         }
 
+        int getTextBytes() {
+            return sizeBytes - ENTRY_OVERHEAD_BYTES;
+        }
+
         Field replaceValue(AsciiString newValue) {
             return new Field(name, kind, newValue, sizeBytes - value.length() + newValue.length());
         }

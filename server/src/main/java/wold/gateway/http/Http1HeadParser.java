@@ -5,12 +5,14 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import wold.codec.AsciiScans;
 import wold.gateway.header.HeaderName;
 
 /**
  * Parses the usual head of an API request: {@code POST /}, complete in the input, with printable ASCII headers, one
- * {@code Content-Length}, and nothing that affects the connection. Netty's decoder takes every other head.
+ * {@code Content-Length}, and nothing that affects the connection. Netty's decoder takes every other head. One loop
+ * uses an instance.
  */
 final class Http1HeadParser {
     static final int UNUSUAL = -1;
@@ -23,10 +25,21 @@ final class Http1HeadParser {
     /** A length of so many digits is below {@link HttpSettings#MAX_BODY_BYTES}. */
     private static final int MAX_LENGTH_DIGITS = 7;
 
-    private Http1HeadParser() {}
+    private static final int NAME_SLOT_BITS = 8;
+
+    /** The names that SDKs send differ within so many bytes. */
+    private static final int HASHED_LINE_BYTES = 12;
+
+    private static final int MAX_CACHED_NAME_BYTES = 64;
+
+    /** A direct-mapped cache of validated names, by the start of their line. */
+    private final @Nullable CachedName[] names = new CachedName[1 << NAME_SLOT_BITS];
+
+    /** {@code prefix} is the name as the client wrote it, and the colon. */
+    private record CachedName(byte[] prefix, HeaderName name) {}
 
     /** Consumes the head and returns the length of the body, or consumes nothing and returns {@link #UNUSUAL}. */
-    static int parseHead(ByteBuf input, HeaderList headers) {
+    int parseHead(ByteBuf input, HeaderList headers) {
         int limit = Math.min(input.readableBytes(), MAX_HEAD_BYTES);
         byte[] text = headers.loadText(input, limit);
         int position = REQUEST_LINE.length;
@@ -55,25 +68,50 @@ final class Http1HeadParser {
         return bodyLength;
     }
 
-    /** Converts the name to lowercase in place. The byte at {@code end} is a carriage return. */
-    private static boolean parseHeader(byte[] text, int start, int end, HeaderList headers) {
-        int colon = start;
-        for (byte next; (next = text[colon]) != ':'; colon++) {
-            int lowercase = next | 0x20;
-            if (lowercase >= 'a' && lowercase <= 'z') {
-                text[colon] = (byte) lowercase;
-            } else if (next != '-' && !isDigit(next)) {
+    /** The byte at {@code end} is a carriage return. */
+    private boolean parseHeader(byte[] text, int start, int end, HeaderList headers) {
+        int slot = end - start < HASHED_LINE_BYTES
+                ? 0
+                : AsciiScans.hashEnds(text, start, start + HASHED_LINE_BYTES) >>> (Integer.SIZE - NAME_SLOT_BITS);
+        CachedName cached = names[slot];
+        if (cached == null
+                || !Arrays.equals(
+                        text,
+                        start,
+                        Math.min(end, start + cached.prefix.length),
+                        cached.prefix,
+                        0,
+                        cached.prefix.length)) {
+            cached = parseName(text, start);
+            if (cached == null) {
                 return false;
             }
+            names[slot] = cached.prefix.length <= MAX_CACHED_NAME_BYTES ? cached : null;
         }
-        int valueStart = colon + 1;
+        int valueStart = start + cached.prefix.length;
         while (text[valueStart] == ' ') {
             valueStart++;
         }
         headers.addHeader(
-                HeaderName.resolveName(new AsciiString(text, start, colon - start, false)),
-                new AsciiString(text, valueStart, end - valueStart, false));
-        return colon > start && text[end - 1] != ' ';
+                cached.name,
+                new AsciiString(text, valueStart, end - valueStart, false),
+                cached.prefix.length - 1 + end - valueStart);
+        return text[end - 1] != ' ';
+    }
+
+    private static @Nullable CachedName parseName(byte[] text, int start) {
+        int colon = start;
+        for (byte next; (next = text[colon]) != ':'; colon++) {
+            int lowercase = next | 0x20;
+            if ((lowercase < 'a' || lowercase > 'z') && next != '-' && !isDigit(next)) {
+                return null;
+            }
+        }
+        byte[] prefix = Arrays.copyOfRange(text, start, colon + 1);
+        return colon == start
+                ? null
+                : new CachedName(
+                        prefix, HeaderName.resolveName(new AsciiString(prefix, 0, colon - start, false).toLowerCase()));
     }
 
     private static int findBodyLength(HeaderList headers) {

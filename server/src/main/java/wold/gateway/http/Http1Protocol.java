@@ -355,7 +355,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
 
         private void beginRequest(ByteBuf input) {
             HeaderList headers = server.acquireHeaders();
-            remainingBodyBytes = Http1HeadParser.parseHead(input, headers);
+            remainingBodyBytes = server.getHeadParser().parseHead(input, headers);
             if (remainingBodyBytes == Http1HeadParser.UNUSUAL) {
                 server.releaseHeaders(headers);
                 receiveStartNanos = server.getNanos();

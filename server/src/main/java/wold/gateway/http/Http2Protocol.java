@@ -11,8 +11,10 @@ import io.netty.handler.codec.http2.EmptyHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2FrameReader;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.List;
@@ -20,7 +22,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An HTTP/2 connection. Netty parses and validates frames; {@link Http2Streams} replaces its stream
+ * An HTTP/2 connection. Netty parses and validates all but the usual frames; {@link Http2Streams} replaces its stream
  * objects, promises and per-frame buffers (journal/gateway.md has the measurement).
  */
 final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
@@ -34,6 +36,9 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     private static final WriteBufferWaterMark SEND_QUEUE_BYTES = new WriteBufferWaterMark(
             2 * HttpConnection.MAX_STREAMED_OUTPUT_BYTES, 3 * HttpConnection.MAX_STREAMED_OUTPUT_BYTES);
 
+    private static final int TYPE_OFFSET = 3;
+    private static final int FLAGS_OFFSET = 4;
+
     private final HttpConnection connection;
     private final Http2Output output;
     private final Http2Streams streams;
@@ -41,6 +46,10 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
     private final Http2FrameReader reader = new DefaultHttp2FrameReader(headersDecoder);
     private final Listener listener = new Listener();
     private int unacknowledgedBytes;
+
+    /** Whether {@link #reader} expects a CONTINUATION frame. */
+    private boolean isInHeaderBlock;
+
     private State state = State.AWAITING_PREFACE;
 
     private enum State {
@@ -112,10 +121,47 @@ final class Http2Protocol extends ByteToMessageDecoder implements Protocol {
             // The reader refuses an oversized frame from its header alone.
             int frameBytes = Http2CodecUtil.FRAME_HEADER_LENGTH
                     + (payloadBytes > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE ? 0 : payloadBytes);
-            if (input.isReadable(frameBytes)) {
+            if (input.isReadable(frameBytes) && !readWholeRequest(context, input, frameBytes)) {
+                int type = input.getByte(input.readerIndex() + TYPE_OFFSET);
+                isInHeaderBlock = (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.CONTINUATION)
+                        ? (input.getByte(input.readerIndex() + FLAGS_OFFSET) & Http2Flags.END_HEADERS) == 0
+                        : isInHeaderBlock;
                 reader.readFrame(context, input.readSlice(frameBytes), listener);
             }
         }
+    }
+
+    /**
+     * Reads the usual request, which is one HEADERS and one DATA frame without padding or priority. Returns false, and
+     * consumes nothing, for any other input.
+     */
+    private boolean readWholeRequest(ChannelHandlerContext context, ByteBuf input, int headersBytes)
+            throws Http2Exception {
+        int start = input.readerIndex();
+        int dataStart = start + headersBytes;
+        int bodyStart = dataStart + Http2CodecUtil.FRAME_HEADER_LENGTH;
+        if (isInHeaderBlock || headersBytes == Http2CodecUtil.FRAME_HEADER_LENGTH || bodyStart > input.writerIndex()) {
+            return false;
+        }
+        // The last eight bytes of a frame's header: 16 bits of its length, its type, its flags and its stream.
+        long headersWord = input.getLong(start + 1);
+        long dataWord = input.getLong(dataStart + 1);
+        int streamId = (int) headersWord;
+        int bodyBytes = input.getUnsignedMedium(dataStart);
+        if ((short) (headersWord >>> Integer.SIZE) != (Http2FrameTypes.HEADERS << Byte.SIZE | Http2Flags.END_HEADERS)
+                || (short) (dataWord >>> Integer.SIZE) != (Http2FrameTypes.DATA << Byte.SIZE | Http2Flags.END_STREAM)
+                || streamId <= 0
+                || (int) dataWord != streamId
+                || bodyBytes > Math.min(Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE, input.writerIndex() - bodyStart)) {
+            return false;
+        }
+
+        // After a stream error in the headers, the DATA frame is read by itself.
+        input.skipBytes(Http2CodecUtil.FRAME_HEADER_LENGTH);
+        headersDecoder.decodeHeaders(streamId, input.readSlice(dataStart - input.readerIndex()));
+        streams.receiveHeaders(streamId, headersDecoder.takeHeaders(), false);
+        listener.onDataRead(context, streamId, input.readerIndex(bodyStart).readSlice(bodyBytes), 0, true);
+        return true;
     }
 
     private void readPreface(ByteBuf input) throws Http2Exception {

@@ -31,6 +31,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     final CloseNotifyDelayer closeNotifyDelayer = new CloseNotifyDelayer(this::isResponseDue);
 
+    final ConnectionPrefetcher prefetcher = new ConnectionPrefetcher();
     private final HttpServer server;
     private final Channel channel;
     private final ConnectionStamp stamp;
@@ -211,6 +212,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     void flush() {
         flushScheduled = false;
+        prefetcher.prefetchObjects();
         if (protocol != null) {
             protocol.flush();
         }

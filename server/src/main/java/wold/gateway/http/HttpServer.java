@@ -42,6 +42,7 @@ public final class HttpServer {
     private final HeadCache http2Heads;
     private final SharedReceiveBuffer receiveBuffer;
     private final InputScheduler inputScheduler;
+    private final Http1HeadParser headParser = new Http1HeadParser();
     private final ArrayDeque<HeaderList> freeHeaderLists = new ArrayDeque<>();
     private final Set<HttpConnection> connections = new LinkedHashSet<>();
     private final ArrayDeque<HttpConnection> unflushedConnections = new ArrayDeque<>();
@@ -94,7 +95,7 @@ public final class HttpServer {
                     return;
                 }
                 connections.add(connection);
-                channel.config().setRecvByteBufAllocator(receiveBuffer);
+                channel.config().setRecvByteBufAllocator(receiveBuffer.createAllocator(connection.prefetcher));
                 channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
                 channel.pipeline().addLast(connection);
                 connectionAdmission.queueConnection(connection, sslContext != null, () -> {
@@ -191,6 +192,10 @@ public final class HttpServer {
 
     int countKernelOutputBytes(Channel channel) {
         return kernelOutputCounter.applyAsInt(channel);
+    }
+
+    Http1HeadParser getHeadParser() {
+        return headParser;
     }
 
     InputScheduler getInputScheduler() {

@@ -43,5 +43,6 @@ final class ProtocolDetector extends ByteToMessageDecoder {
                         ? Http2Protocol.installHandlers(connection, context)
                         : Http1Protocol.installHandlers(connection, context));
         context.pipeline().remove(this);
+        connection.prefetcher.listObjects(context.channel());
     }
 }

@@ -1,7 +1,6 @@
 package wold.gateway.signature;
 
 import io.netty.util.AsciiString;
-import java.security.MessageDigest;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import wold.codec.AsciiScans;
 import wold.gateway.header.HeaderName;
 import wold.metadata.AccessKey;
 import wold.time.RetentionPolicy;
@@ -30,7 +30,6 @@ public final class SignatureVerifier {
     private final String region;
     private final Function<String, @Nullable AccessKey> accessKeys;
     private final CanonicalRequest request = new CanonicalRequest();
-    private final byte[] actualSignature = new byte[CanonicalRequest.SIGNATURE_CHARS];
 
     /** By the part of {@code Authorization} before the signature, which a client repeats all day. */
     private final Map<AsciiString, Credential> credentials = new HashMap<>();
@@ -146,8 +145,8 @@ public final class SignatureVerifier {
             return timeFailure;
         }
         byte[] expected = request.sign(credential.signedHeaders(), body, 0, length, timestamp, credential.signingKey());
-        authorization.copy(authorization.length() - expected.length, actualSignature, 0, expected.length);
-        return MessageDigest.isEqual(expected, actualSignature)
+        int signatureOffset = authorization.arrayOffset() + authorization.length() - expected.length;
+        return AsciiScans.equalsInConstantTime(expected, authorization.array(), signatureOffset)
                 ? new Verification.Verified(credential.accessKey(), lastSecond)
                 : new Verification.Invalid("The request signature we calculated does not match the signature you "
                         + "provided. Check your secret access key and signing method.");
@@ -163,7 +162,7 @@ public final class SignatureVerifier {
             lastTimestamp = copyText(timestamp);
         }
         long second = lastSecond;
-        if (!timestamp.startsWith(day)) {
+        if (!day.equals(timestamp.subSequence(0, day.length(), false))) {
             return new Verification.Invalid("the scope's date " + day + " is not that of X-Amz-Date " + timestamp);
         }
         if (Math.abs(second - nowSecond) > MAX_SKEW_SECONDS) {

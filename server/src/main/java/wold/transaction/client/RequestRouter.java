@@ -367,7 +367,9 @@ public final class RequestRouter {
         if (pending.outstanding && router.getTarget(pending.shard) == pending.targetId) {
             // A later resend waits twice as long, since it adds to whatever queue is delaying the answer.
             long elapsedMillis = (long) getElapsedMillis(pending);
-            if (elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2L)) {
+            // The first comparison spares most checks from reading the request, which has left the CPU cache.
+            if (elapsedMillis < services.settings.resendMillis()
+                    || elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2L)) {
                 return;
             }
             // A change of the target resends all of the shard's messages, which would slow a busy leader further.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -48,6 +49,33 @@ class HpackDecoderTest {
                         .isEqualTo(String.join(",", headers.getAll(name)));
             }
         }
+    }
+
+    @Test
+    void decodesOrRefusesRandomHuffmanCodesLikeNetty() throws Http2Exception {
+        var random = new SplittableRandom(1);
+        var nettyDecoder = new DefaultHttp2HeadersDecoder(false);
+        int validCount = 0;
+        for (int round = 0; round < 50_000; round++) {
+            byte[] block = new byte[2 + random.nextInt(24)];
+            random.nextBytes(block);
+            block[0] = 0x04;
+            block[1] = (byte) (0x80 + block.length - 2);
+            CharSequence expected;
+            try {
+                expected = nettyDecoder
+                        .decodeHeaders(1, Unpooled.wrappedBuffer(block))
+                        .path();
+            } catch (Http2Exception _) {
+                assertThatThrownBy(() -> decodeBlock(Unpooled.wrappedBuffer(block)))
+                        .isInstanceOf(Http2Exception.class);
+                continue;
+            }
+            decodeBlock(Unpooled.wrappedBuffer(block));
+            assertThat(String.valueOf(decoded.findValue(HeaderName.PATH))).isEqualTo(expected.toString());
+            validCount++;
+        }
+        assertThat(validCount).isGreaterThan(5_000);
     }
 
     /** Indexes 0 and 62, a truncated string, a late and a large table size, a large integer, and invalid padding. */

@@ -2,12 +2,12 @@ package wold.gateway.api.item;
 
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
 import wold.expression.ProgramPattern;
 import wold.expression.WriteAction;
 import wold.gateway.api.ApiContext;
 import wold.gateway.api.ApiException;
 import wold.gateway.api.parameter.Parameters;
-import wold.item.ItemWriter;
 import wold.item.KeySchema;
 import wold.item.ScalarList;
 import wold.item.TableDefinition;
@@ -57,7 +57,7 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
             return null;
         }
         var program = new ProgramPattern(operation.program(), markers);
-        ItemWriter scratch = context.patterns().programWriter();
+        ByteWriter scratch = context.patterns().programWriter();
         return new RequestPatterns.Statement<>(
                 schema,
                 action.getAttributes(),

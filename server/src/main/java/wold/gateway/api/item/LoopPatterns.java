@@ -2,7 +2,7 @@ package wold.gateway.api.item;
 
 import java.util.List;
 import java.util.stream.Stream;
-import wold.item.ItemWriter;
+import wold.codec.ByteWriter;
 import wold.item.ScalarList;
 
 /**
@@ -15,7 +15,7 @@ public record LoopPatterns(
         RequestPatterns<TransactAction> actions,
         RequestPatterns<GetRequests.ItemRead> gets,
         List<RequestPatterns<WriteItemRequest.Body>> writesByKind,
-        ItemWriter programWriter) {
+        ByteWriter programWriter) {
     /** No value starts earlier than in <code>{"Key":{"k":{"S":"</code>. */
     private static final int HASHED_REQUEST_BYTES = 16;
 
@@ -33,6 +33,6 @@ public record LoopPatterns(
                                 HASHED_REQUEST_BYTES,
                                 variables))
                         .toList(),
-                new ItemWriter());
+                new ByteWriter(0));
     }
 }

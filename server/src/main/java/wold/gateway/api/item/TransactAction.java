@@ -13,7 +13,7 @@ import wold.transaction.protocol.Operation;
 /** One element of the list of TransactWriteItems, as it was read. */
 sealed interface TransactAction {
     /** An action that matched one of the {@link RequestPatterns}. Its program still lacks the count of actions. */
-    record Compiled(KeySchema schema, Operation operation) implements TransactAction {}
+    record Compiled(KeySchema schema, Operation operation, long keyLocator) implements TransactAction {}
 
     /** Reads actions for {@link RequestPatterns}. */
     record Syntax() implements RequestPatterns.Syntax<TransactAction> {
@@ -28,7 +28,9 @@ sealed interface TransactAction {
             Parsed action = Parsed.readAction(json);
             ItemWrite write = ItemWrite.compile(context, action.kind(), action.parameters(), 1);
             KeySchema schema = write.schema();
-            return write.createStatement(context, markers, operation -> new Compiled(schema, operation));
+            long keyLocator =
+                    UnboundAction.createKeyLocator(schema, write.operation().program());
+            return write.createStatement(context, markers, operation -> new Compiled(schema, operation, keyLocator));
         }
     }
 

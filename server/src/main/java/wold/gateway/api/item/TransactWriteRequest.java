@@ -99,9 +99,10 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
         int payloadBytes = 0;
         for (int index = 0; index < actions.size(); index++) {
             switch (actions.get(index)) {
-                case TransactAction.Compiled(KeySchema schema, Operation operation) -> {
+                case TransactAction.Compiled(KeySchema schema, Operation operation, long keyLocator) -> {
                     WritePrograms.setActionCount(operation.program(), actions.size());
                     addOperation(index, schema, operation);
+                    keyLocators[index] = keyLocator;
                 }
                 case TransactAction.Parsed parsed -> compileAction(index, parsed);
             }
@@ -121,6 +122,8 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
             ItemWrite write =
                     ItemWrite.compile(call.getContext(), action.kind(), action.parameters(), unboundActions.length);
             addOperation(index, write.schema(), write.operation());
+            keyLocators[index] = UnboundAction.createKeyLocator(
+                    write.schema(), write.operation().program());
         } catch (ApiException | ValidationException e) {
             // An error that does not depend on the table is thrown again here.
             WriteAction unbound = ItemWrite.createAction(action.kind(), action.parameters(), unboundActions.length);
@@ -163,7 +166,6 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
         byte[] program = operation.program();
         byte[] keyAttributes = WritePrograms.hasAttributes(program) ? null : schema.decodeKey(operation.key());
         unboundActions[index] = new UnboundAction(schema.getTable().name(), program, keyAttributes);
-        keyLocators[index] = unboundActions[index].createKeyLocator(schema);
     }
 
     /**
@@ -177,7 +179,7 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
             try {
                 KeySchema schema = call.getContext().tables().resolveTable(action.tableName());
                 bindOperation(schema, action.bindTo(schema));
-                keyLocators[index] = action.createKeyLocator(schema);
+                keyLocators[index] = UnboundAction.createKeyLocator(schema, action.program());
             } catch (ApiException | ValidationException e) {
                 recordRejection(index, e);
             }

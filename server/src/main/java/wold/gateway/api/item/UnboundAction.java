@@ -30,8 +30,8 @@ record UnboundAction(String tableName, byte[] program, byte @Nullable [] keyAttr
                 item == null ? schema.encodeKey(getKeyAttributes()) : schema.encodeKeyOfItem(item), program);
     }
 
-    /** Returns 0 unless this is a put, whose key must fit {@code schema}. */
-    long createKeyLocator(KeySchema schema) {
+    /** Returns 0 unless {@code program} is a put, whose key must fit {@code schema}. */
+    static long createKeyLocator(KeySchema schema, byte[] program) {
         if (!WritePrograms.isPut(program)) {
             return 0;
         }
