@@ -216,7 +216,6 @@ class ArrivalStampTest {
     }
 
     @Test
-    @ExpectedToFail("H36: the transfer timeout covers the kernel's output only after the idle timeout")
     void closesKeepAliveConnectionAtTransferTimeout() throws IOException {
         Socket socket = openSocket(4096);
         sendRequest(socket, "Echo", "{" + " ".repeat(30_000) + "}");
@@ -226,7 +225,6 @@ class ArrivalStampTest {
     }
 
     @Test
-    @ExpectedToFail("H82: a stream's timeout runs while its DATA frames wait in the node's output")
     void keepsStreamWhileClientReadsItsWindow() throws IOException {
         var client = new BlockingHttp2Client(openSocket(64 << 10), 1_000_000);
         sendHttp2Echo(client, 1, 1_200_000);
@@ -237,7 +235,6 @@ class ArrivalStampTest {
     }
 
     @Test
-    @ExpectedToFail("H82: unstreamed responses stop the reads of a connection, which then becomes stale")
     void servesRequestWhileClientReadsUnstreamedOutput() throws IOException {
         var client = new BlockingHttp2Client(openSocket(64 << 10), 4 << 20);
         runOnLoop(() -> acceptedChannels.getLast().config().setOption(ChannelOption.SO_SNDBUF, 64 << 10));

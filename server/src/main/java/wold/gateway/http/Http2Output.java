@@ -21,11 +21,19 @@ final class Http2Output {
     /** Counted at once, so that the large responses of one iteration cannot exceed the memory budget together. */
     private int collectedBytes;
 
-    Http2Output(HttpConnection connection) {
+    private long totalBytes;
+
+Http2Output(HttpConnection connection) {
         this.connection = connection;
     }
 
-    void writeSettings(Http2Settings settings) {
+    /** Returns the length of all frames so far. */
+long getTotalBytes() { return totalBytes; }
+
+/** Returns how much DATA may be added without the backpressure that would stop the connection's reads. */
+long getFreeBytes() { return 2L * HttpConnection.MAX_STREAMED_OUTPUT_BYTES - connection.getUnsentBytes() - collectedBytes; }
+
+void writeSettings(Http2Settings settings) {
         ByteBuf frame =
                 beginFrame(settings.size() * Http2CodecUtil.SETTING_ENTRY_LENGTH, Http2FrameTypes.SETTINGS, 0, 0);
         settings.forEach((key, value) -> frame.writeChar(key).writeInt(value.intValue()));
@@ -104,6 +112,7 @@ final class Http2Output {
     private ByteBuf beginFrame(int payloadLength, byte type, int flags, int streamId) {
         int frameBytes = Http2CodecUtil.FRAME_HEADER_LENGTH + payloadLength;
         collectedBytes += frameBytes;
+totalBytes += frameBytes;
         connection.addTransferBytes(frameBytes);
         return getBuffer()
                 .writeInt(payloadLength << Byte.SIZE | type)

@@ -65,6 +65,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private long progressNanos;
 
     private int kernelOutputBytes;
+/** The length of all output that the kernel has accepted, before encryption. */
+private long writtenBytes;
+/** {@link #writtenBytes} when {@link #kernelOutputBytes} was measured. */
+private long measuredWrittenBytes;
+private long sweptWrittenBytes;
 
     HttpConnection(HttpServer server, Channel channel, ConnectionStamp stamp) {
         this.server = server;
@@ -289,7 +294,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return (int) Math.max(0, MAX_STREAMED_OUTPUT_BYTES - unsentBytes);
     }
 
-    ByteBuf allocateOutput() {
+    long getUnsentBytes() { return unsentBytes; }
+
+ByteBuf allocateOutput() {
         return channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES);
     }
 
@@ -297,6 +304,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @CanIgnoreReturnValue
     ChannelFuture send(ByteBuf output) {
         int byteCount = output.capacity();
+int length = output.readableBytes();
         if (unsentBytes == 0) {
             progressNanos = server.getNanos();
         }
@@ -305,6 +313,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ChannelFuture write = inputEnded ? writeWithNewRegistration(output) : channel.writeAndFlush(output);
         return write.addListener(_ -> {
             unsentBytes -= byteCount;
+writtenBytes += length;
             addTransferBytes(-byteCount);
             progressNanos = server.getNanos();
             if (flushesAfterWrite || inputEnded) {
@@ -348,7 +357,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void enforceTimeouts(long transferCutoffNanos, long idleCutoffNanos) {
-        if (unsentBytes > 0 || kernelOutputBytes > 0 || outputEnded) {
+        // One system call, after the output has paused for a sweep, finds what remains in the kernel.
+if (writtenBytes == sweptWrittenBytes && writtenBytes != measuredWrittenBytes) { measureOutputProgress(); }
+sweptWrittenBytes = writtenBytes;
+if (unsentBytes > 0 || kernelOutputBytes > 0 || outputEnded) {
             measureOutputProgress();
             if (progressNanos < transferCutoffNanos) {
                 close();
@@ -363,9 +375,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** A write completes only when a third of the socket's buffer is free, which takes a slow client minutes. */
+    /** Returns a lower bound of the length of the output that has reached the client's host. */
+long countDeliveredBytes() { return channel.isOpen() ? writtenBytes - server.countKernelOutputBytes(channel) : 0; }
+
+/** A write completes only when a third of the socket's buffer is free, which takes a slow client minutes. */
     private void measureOutputProgress() {
         int previousBytes = kernelOutputBytes;
+measuredWrittenBytes = writtenBytes;
         kernelOutputBytes = channel.isOpen() ? server.countKernelOutputBytes(channel) : 0;
         if (kernelOutputBytes != previousBytes) {
             progressNanos = server.getNanos();
