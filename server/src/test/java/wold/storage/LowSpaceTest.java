@@ -107,9 +107,6 @@ class LowSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H69: only the sample counts a deleted row's size, and it needs 60%",
-            withExceptions = AssertionError.class)
     void freesTwoFifthsOfTheLargeRowsBesideManySmallOnes() {
         assertLargeRowsAreFreed(false, true, 16);
     }

@@ -291,6 +291,7 @@ final class Compactor {
                 live.file().getFileBytes(),
                 sampler.getGarbageBytes(live.file()),
                 live.deletedBytes(),
+sampler.getDeletedFraction(live.file()),
                 footer.rowCount(),
                 footer.deletionCount(),
                 footer.isCompressed());

@@ -1,5 +1,6 @@
 package wold.storage.engine;
 
+import wold.storage.engine.EngineReader.RowState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ final class GarbageSampler {
     private final SplittableRandom random = new SplittableRandom(0);
     private final Map<SortedFile, Long> garbageBytesByFile = new HashMap<>();
 
-    /** The least size of the partition since the last sample. */
+    private final Map<SortedFile, Long> deletedBytesByFile = new HashMap<>();
+/** The least size of the partition since the last sample. */
     private long baselineBytes;
 
     private Set<String> sampledFileNames = Set.of();
@@ -35,7 +37,10 @@ final class GarbageSampler {
         return garbageBytesByFile.getOrDefault(file, 0L);
     }
 
-    /** Reads rows at equal distances in {@code files} if those have changed by more than {@code growthFactor}, and returns whether it did. */
+    /** Returns the fraction of {@code file} that deletions of single rows have made garbage. */
+double getDeletedFraction(SortedFile file) { return Math.min(1, (double) deletedBytesByFile.getOrDefault(file, 0L) / file.getFileBytes()); }
+
+/** Reads rows at equal distances in {@code files} if those have changed by more than {@code growthFactor}, and returns whether it did. */
     boolean sampleIfGrown(List<LiveFile> files, double growthFactor) {
         if (files.size() < 2) {
             return false;
@@ -50,13 +55,15 @@ final class GarbageSampler {
         baselineBytes = totalBytes;
         sampledFileNames = files.stream().map(live -> live.file().getName()).collect(Collectors.toSet());
         garbageBytesByFile.clear();
+deletedBytesByFile.clear();
         long strideBytes = Math.max(minStrideBytes, totalBytes / SAMPLE_COUNT);
         long offset = random.nextLong(strideBytes);
         for (int index = 0; index < files.size() - 1; index++) {
             SortedFile file = files.get(index).file();
             for (; offset < file.descriptor.footerOffset(); offset += strideBytes) {
-                if (offset >= files.get(index).getUnusedBytes()
-                        && reader.isRowSuperseded(file, offset, files.subList(index + 1, files.size()))) {
+                RowState state = offset < files.get(index).getUnusedBytes() ? RowState.LIVE : reader.sampleRowState(file, offset, files.subList(index + 1, files.size()));
+if (state == RowState.DELETED) { deletedBytesByFile.merge(file, strideBytes, Long::sum); }
+if (state != RowState.LIVE) {
                     garbageBytesByFile.put(file, Math.min(file.getFileBytes(), getGarbageBytes(file) + strideBytes));
                 }
             }
