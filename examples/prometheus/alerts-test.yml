@@ -20,6 +20,9 @@ tests:
       - {series: 'wold_oldest_mark_seconds{job="wold",instance="a0"}', values: '1x30'}
       - {series: 'wold_peer_malformed_messages_total{job="wold",instance="a0"}', values: '0x30'}
       - {series: 'wold_peer_retransmission_ratio{job="wold",instance="a0"}', values: '0.0004x30'}
+      - {series: 'wold_wal_syncs_total{job="wold",instance="a0"}', values: '0+1000x30'}
+      - {series: 'wold_wal_sync_seconds_total{job="wold",instance="a0"}', values: '0+19x30'}
+      - {series: 'wold_loop_core_wait_ratio{job="wold",instance="a0"}', values: '0.24x30'}
       - {series: 'wold_certificate_expiry_timestamp_seconds{job="wold",instance="a0"}', values: '2700000x30'}
       - {series: 'wold_certificate_reload_failed{job="wold",instance="a0"}', values: '0x30'}
     promql_expr_test:
@@ -43,6 +46,9 @@ tests:
       - {series: 'wold_oldest_mark_seconds{job="wold",instance="a0"}', values: '11x30'}
       - {series: 'wold_peer_malformed_messages_total{job="wold",instance="a0"}', values: '0+1x30'}
       - {series: 'wold_peer_retransmission_ratio{job="wold",instance="a0"}', values: '0.0006x30'}
+      - {series: 'wold_wal_syncs_total{job="wold",instance="a0"}', values: '0+1000x30'}
+      - {series: 'wold_wal_sync_seconds_total{job="wold",instance="a0"}', values: '0+21x30'}
+      - {series: 'wold_loop_core_wait_ratio{job="wold",instance="a0"}', values: '0.26x30'}
       - {series: 'wold_certificate_expiry_timestamp_seconds{job="wold",instance="a0"}', values: '500000x30'}
       - {series: 'wold_certificate_reload_failed{job="wold",instance="a0"}', values: '1x30'}
     alert_rule_test:
@@ -118,6 +124,18 @@ tests:
           - exp_labels: {severity: warning, job: wold, instance: a0}
             exp_annotations:
               summary: The node cannot decode messages of a peer. Read its log.
+      - alertname: WoldSlowDisk
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: wold, instance: a0}
+            exp_annotations:
+              summary: A sync of the log takes over 20 ms on average. Check or replace the disk.
+      - alertname: WoldStarvedNode
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: wold, instance: a0}
+            exp_annotations:
+              summary: An event loop waits for a core over 25% of the time. Check for other processes or a CPU quota.
       - alertname: WoldLossyLink
         eval_time: 20m
         exp_alerts:

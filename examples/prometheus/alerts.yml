@@ -73,6 +73,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node cannot decode messages of a peer. Read its log.
+      - alert: WoldSlowDisk
+        expr: rate(wold_wal_sync_seconds_total[3m]) / rate(wold_wal_syncs_total[3m]) > 0.02
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: A sync of the log takes over 20 ms on average. Check or replace the disk.
+      - alert: WoldStarvedNode
+        expr: avg_over_time(wold_loop_core_wait_ratio[3m]) > 0.25
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: An event loop waits for a core over 25% of the time. Check for other processes or a CPU quota.
       - alert: WoldLossyLink
         expr: avg_over_time(wold_peer_retransmission_ratio[2m]) > 0.0005
         for: 5m

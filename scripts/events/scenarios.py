@@ -173,7 +173,7 @@ EVENTS = {
     "loss-0.01": Event(partial(drop_packets, 0.01, ON_TIME_TARGET_PERCENT)),
     "loss-0.1": Event(partial(drop_packets, 0.1, ON_TIME_TARGET_PERCENT)),
     "loss-1": Event(partial(drop_packets, 1, 99)),
-    "rolling-restart": Event(restart_each_node, load_seconds=30, load_seconds_per_node=45),
+    "rolling-restart": Event(restart_each_node, load_seconds=30, load_seconds_per_node=60),
     "kill-leader": Event(kill_leader, load_seconds=80),
     "lost-site": Event(partial(lose_leader_site, 100), load_seconds=120),
     "lossy-site": Event(partial(lose_leader_site, 20), load_seconds=120),

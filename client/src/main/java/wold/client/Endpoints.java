@@ -3,9 +3,11 @@ package wold.client;
 import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 
@@ -13,14 +15,18 @@ import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 final class Endpoints implements AutoCloseable {
     private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** After its avoidance, a node's share of the requests grows over this time, in which a new JVM compiles their code. */
+    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final LongSupplier clock;
     private final List<List<Endpoint>> sites;
     private final AtomicInteger rotation = new AtomicInteger();
 
     /** The SDK client of one node. */
-    static final class Endpoint {
+    final class Endpoint {
         final DynamoDbClient client;
         final int siteIndex;
-        private volatile long avoidUntilNanos = System.nanoTime();
+        private volatile long avoidUntilNanos = clock.getAsLong() - SLOW_START_NANOS;
 
         private Endpoint(DynamoDbClient client, int siteIndex) {
             this.siteIndex = siteIndex;
@@ -28,11 +34,16 @@ final class Endpoints implements AutoCloseable {
         }
 
         void recordFailure() {
-            avoidUntilNanos = System.nanoTime() + AVOIDANCE_NANOS;
+            avoidUntilNanos = clock.getAsLong() + AVOIDANCE_NANOS;
         }
     }
 
     Endpoints(List<List<URI>> urisBySite, Function<URI, DynamoDbClient> clientFactory) {
+        this(urisBySite, clientFactory, System::nanoTime);
+    }
+
+    Endpoints(List<List<URI>> urisBySite, Function<URI, DynamoDbClient> clientFactory, LongSupplier clock) {
+        this.clock = clock;
         sites = IntStream.range(0, urisBySite.size())
                 .mapToObj(siteIndex -> urisBySite.get(siteIndex).stream()
                         .map(uri -> new Endpoint(clientFactory.apply(uri), siteIndex))
@@ -46,15 +57,23 @@ final class Endpoints implements AutoCloseable {
      */
     Endpoint selectEndpoint(int firstSiteIndex) {
         int offset = rotation.getAndIncrement() & 0xffffff;
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getAsLong();
+        Endpoint returningEndpoint = null;
         for (int siteStep = 0; siteStep < sites.size(); siteStep++) {
             List<Endpoint> site = sites.get((firstSiteIndex + siteStep) % sites.size());
             for (int step = 0; step < site.size(); step++) {
                 Endpoint endpoint = site.get((offset + step) % site.size());
-                if (nowNanos - endpoint.avoidUntilNanos >= 0) {
+                long returnedNanos = nowNanos - endpoint.avoidUntilNanos;
+                if (returnedNanos >= ThreadLocalRandom.current().nextLong(SLOW_START_NANOS)) {
                     return endpoint;
                 }
+                if (returnedNanos >= 0 && returningEndpoint == null) {
+                    returningEndpoint = endpoint;
+                }
             }
+        }
+        if (returningEndpoint != null) {
+            return returningEndpoint;
         }
         if (firstSiteIndex == 0) {
             // A call may have time for only one request.

@@ -28,6 +28,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.KeyRotation;
 import wold.storage.NodeStorage;
+import wold.storage.StorageStatistics;
 import wold.time.Clock;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.replica.AttemptRecords;
@@ -102,6 +103,11 @@ public final class Node implements AutoCloseable {
     /** Returns the receiver of inbound frames. */
     public Transport getTransport() {
         return transport;
+    }
+
+    /** Any thread may call it. */
+    public StorageStatistics getStorageStatistics() {
+        return storage.getStatistics();
     }
 
     /** Returns the cached map. Any thread may call it. */

@@ -217,6 +217,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.isShuttingDown = true;
     }
 
+    public void cancelShutdown() {
+        loop.isShuttingDown = false;
+    }
+
     /**
      * Applies an operator's order once the other members have confirmed its preconditions. Repeat the call while it is
      * pending. Every other node refuses the order until the source has applied it.

@@ -23,17 +23,21 @@ final class Http2Output {
 
     private long totalBytes;
 
-Http2Output(HttpConnection connection) {
+    Http2Output(HttpConnection connection) {
         this.connection = connection;
     }
 
     /** Returns the length of all frames so far. */
-long getTotalBytes() { return totalBytes; }
+    long getTotalBytes() {
+        return totalBytes;
+    }
 
-/** Returns how much DATA may be added without the backpressure that would stop the connection's reads. */
-long getFreeBytes() { return 2L * HttpConnection.MAX_STREAMED_OUTPUT_BYTES - connection.getUnsentBytes() - collectedBytes; }
+    /** Returns how much DATA may be added without the backpressure that would stop the connection's reads. */
+    long getFreeBytes() {
+        return 2L * HttpConnection.MAX_STREAMED_OUTPUT_BYTES - connection.getUnsentBytes() - collectedBytes;
+    }
 
-void writeSettings(Http2Settings settings) {
+    void writeSettings(Http2Settings settings) {
         ByteBuf frame =
                 beginFrame(settings.size() * Http2CodecUtil.SETTING_ENTRY_LENGTH, Http2FrameTypes.SETTINGS, 0, 0);
         settings.forEach((key, value) -> frame.writeChar(key).writeInt(value.intValue()));
@@ -112,7 +116,7 @@ void writeSettings(Http2Settings settings) {
     private ByteBuf beginFrame(int payloadLength, byte type, int flags, int streamId) {
         int frameBytes = Http2CodecUtil.FRAME_HEADER_LENGTH + payloadLength;
         collectedBytes += frameBytes;
-totalBytes += frameBytes;
+        totalBytes += frameBytes;
         connection.addTransferBytes(frameBytes);
         return getBuffer()
                 .writeInt(payloadLength << Byte.SIZE | type)

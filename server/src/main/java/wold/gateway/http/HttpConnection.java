@@ -65,11 +65,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private long progressNanos;
 
     private int kernelOutputBytes;
-/** The length of all output that the kernel has accepted, before encryption. */
-private long writtenBytes;
-/** {@link #writtenBytes} when {@link #kernelOutputBytes} was measured. */
-private long measuredWrittenBytes;
-private long sweptWrittenBytes;
+    /** The length of all output that the kernel has accepted, before encryption. */
+    private long writtenBytes;
+    /** {@link #writtenBytes} when {@link #kernelOutputBytes} was measured. */
+    private long measuredWrittenBytes;
+
+    private long sweptWrittenBytes;
 
     HttpConnection(HttpServer server, Channel channel, ConnectionStamp stamp) {
         this.server = server;
@@ -294,9 +295,11 @@ private long sweptWrittenBytes;
         return (int) Math.max(0, MAX_STREAMED_OUTPUT_BYTES - unsentBytes);
     }
 
-    long getUnsentBytes() { return unsentBytes; }
+    long getUnsentBytes() {
+        return unsentBytes;
+    }
 
-ByteBuf allocateOutput() {
+    ByteBuf allocateOutput() {
         return channel.alloc().ioBuffer(INITIAL_OUTPUT_BYTES);
     }
 
@@ -304,7 +307,7 @@ ByteBuf allocateOutput() {
     @CanIgnoreReturnValue
     ChannelFuture send(ByteBuf output) {
         int byteCount = output.capacity();
-int length = output.readableBytes();
+        int length = output.readableBytes();
         if (unsentBytes == 0) {
             progressNanos = server.getNanos();
         }
@@ -313,7 +316,7 @@ int length = output.readableBytes();
         ChannelFuture write = inputEnded ? writeWithNewRegistration(output) : channel.writeAndFlush(output);
         return write.addListener(_ -> {
             unsentBytes -= byteCount;
-writtenBytes += length;
+            writtenBytes += length;
             addTransferBytes(-byteCount);
             progressNanos = server.getNanos();
             if (flushesAfterWrite || inputEnded) {
@@ -358,9 +361,11 @@ writtenBytes += length;
 
     void enforceTimeouts(long transferCutoffNanos, long idleCutoffNanos) {
         // One system call, after the output has paused for a sweep, finds what remains in the kernel.
-if (writtenBytes == sweptWrittenBytes && writtenBytes != measuredWrittenBytes) { measureOutputProgress(); }
-sweptWrittenBytes = writtenBytes;
-if (unsentBytes > 0 || kernelOutputBytes > 0 || outputEnded) {
+        if (writtenBytes == sweptWrittenBytes && writtenBytes != measuredWrittenBytes) {
+            measureOutputProgress();
+        }
+        sweptWrittenBytes = writtenBytes;
+        if (unsentBytes > 0 || kernelOutputBytes > 0 || outputEnded) {
             measureOutputProgress();
             if (progressNanos < transferCutoffNanos) {
                 close();
@@ -376,12 +381,14 @@ if (unsentBytes > 0 || kernelOutputBytes > 0 || outputEnded) {
     }
 
     /** Returns a lower bound of the length of the output that has reached the client's host. */
-long countDeliveredBytes() { return channel.isOpen() ? writtenBytes - server.countKernelOutputBytes(channel) : 0; }
+    long countDeliveredBytes() {
+        return channel.isOpen() ? writtenBytes - server.countKernelOutputBytes(channel) : 0;
+    }
 
-/** A write completes only when a third of the socket's buffer is free, which takes a slow client minutes. */
+    /** A write completes only when a third of the socket's buffer is free, which takes a slow client minutes. */
     private void measureOutputProgress() {
         int previousBytes = kernelOutputBytes;
-measuredWrittenBytes = writtenBytes;
+        measuredWrittenBytes = writtenBytes;
         kernelOutputBytes = channel.isOpen() ? server.countKernelOutputBytes(channel) : 0;
         if (kernelOutputBytes != previousBytes) {
             progressNanos = server.getNanos();

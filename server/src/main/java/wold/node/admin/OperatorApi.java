@@ -46,6 +46,7 @@ public final class OperatorApi {
     private final Supplier<ProcessStatus> collector;
     private final RecoveryAuthority recoveryAuthority;
     private final EncryptionApi encryption;
+    private final Runnable startRestart;
     /** The gateways' limits on waiting requests bound its queue. */
     private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("monitoring").daemon().factory());
@@ -55,7 +56,11 @@ public final class OperatorApi {
 
     /** {@code collector} may block; it is called on a thread of this class. */
     public OperatorApi(
-            Supplier<ProcessStatus> collector, RecoveryAuthority recoveryAuthority, EncryptionApi encryption) {
+            Supplier<ProcessStatus> collector,
+            RecoveryAuthority recoveryAuthority,
+            EncryptionApi encryption,
+            Runnable startRestart) {
+        this.startRestart = startRestart;
         this.encryption = encryption;
         this.recoveryAuthority = recoveryAuthority;
         this.collector = collector;
@@ -103,6 +108,8 @@ public final class OperatorApi {
                         _ -> encryption::reloadMasterKeys,
                         "RotateDataKey",
                         _ -> encryption::rotateDataKey,
+                        "RestartNode",
+                        requester -> new RestartNodeOperation(loop.getCatalog(), requester.accessKey(), startRestart),
                         "UpdateSite",
                         requester -> new UpdateSiteOperation(loop.getMembership(), requester),
                         "RemoveNode",

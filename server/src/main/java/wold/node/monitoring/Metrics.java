@@ -235,6 +235,10 @@ public final class Metrics {
                 "loop_lag_seconds",
                 "Recent mean lateness of the busiest loop",
                 (double) snapshot.loopLagNanos() / NANOS_PER_SECOND);
+        addGauge(
+                "loop_core_wait_ratio",
+                "Share of the last 10 s in which a loop had work and no core",
+                snapshot.slowdown().coreWaitPercent() / 100.0);
         addCounter("loop_iterations", "Iterations of all loops", snapshot.loopIterationCount());
         addGauge(
                 "peer_retransmission_ratio",

@@ -26,6 +26,7 @@ import wold.transaction.support.TransactionStatistics;
  * @param ledShards the shards that this node serves as leader
  * @param latencyMicros a compressed HdrHistogram of all requests
  * @param retransmissionRateByPeer by node name, for the links to other sites that lose packets; null before release 0.4.0
+ * @param slowdown null before release 0.4.0
  * @param certificate null without TLS
  */
 public record NodeReport(
@@ -49,8 +50,10 @@ public record NodeReport(
         byte[] latencyMicros,
         List<ContendedKey> contendedKeys,
         @Nullable Map<String, Double> retransmissionRateByPeer,
+        @Nullable Slowdown slowdown,
         @Nullable CertificateStatus certificate) {
 
+    public static final String SHUTTING_DOWN = "shutting down";
     public static final String LOST_DISKS_ADVICE =
             "cannot prove that every commit survives, because most replicas have empty or old disks"
                     + " (bring their disks back, or see `wold cluster recover`)";
@@ -92,6 +95,7 @@ public record NodeReport(
                 encodeHistogram(snapshot.mergeLatencyMicros()),
                 listContendedKeys(status),
                 snapshot.retransmissionRateByPeer(),
+                snapshot.slowdown(),
                 snapshot.certificate());
     }
 

@@ -26,6 +26,7 @@ public record ProcessStatus(
         boolean refusedAsRemoved,
         long loopIterationCount,
         long loopLagNanos,
+        Slowdown slowdown,
         int peerConnectionCount,
         long unsentFrameCount,
         Map<String, Double> retransmissionRateByPeer,
@@ -35,7 +36,7 @@ public record ProcessStatus(
     /** Returns why clients should not be sent to this node, or null if it is ready. */
     public @Nullable String findUnreadyReason() {
         if (draining) {
-            return "shutting down";
+            return NodeReport.SHUTTING_DOWN;
         }
         if (refusedAsRemoved) {
             return "not a member of the cluster: its id was removed; use a new id and an empty data directory";

@@ -3,9 +3,13 @@ package wold.node.process;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.Channel;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,50 +26,93 @@ final class Shutdown {
     /** Lets the last responses and redirects leave, and peers learn the new leaders. */
     private static final long DRAIN_SETTLE_NANOS = MILLISECONDS.toNanos(200);
 
+    /** EX_TEMPFAIL, after which a supervisor starts the node again. */
+    private static final int RESTART_EXIT_STATUS = 75;
+
     private final List<ServerLoop> loops;
-    private volatile boolean draining;
+    private final CompletableFuture<Channel> clientListener = new CompletableFuture<>();
+    private final AtomicBoolean isRestarting = new AtomicBoolean();
+    private volatile boolean isStopping;
 
     Shutdown(List<ServerLoop> loops) {
         this.loops = loops;
     }
 
     boolean isDraining() {
-        return draining;
+        return isStopping || isRestarting.get();
     }
 
-    /** Everything acknowledged is in the log, so the process halts after the drain without closing the storage. */
-    void drainAndExit(Channel clientListener) {
-        ExitLog.logWithTimeout(() -> LOG.info("draining"));
-        draining = true;
-        loops.forEach(loop -> loop.thread.execute(loop.components.getRaft()::beginShutdown));
-        waitUntilZero(
-                "leaders",
-                HANDOVER_TIMEOUT_NANOS,
-                loop -> loop.components.getRaft().getLeaderCount());
+    void installHook(Channel listener) {
+        clientListener.complete(listener);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopNode, "shutdown"));
+    }
+
+    /**
+     * Starts a planned restart. Unlike a stop, it is cancelled if another replica of the node's shards is absent, so it
+     * neither takes away a quorum nor pins one. {@code countSuspectedPeers} may block.
+     */
+    void startRestart(IntSupplier countSuspectedPeers) {
+        if (isRestarting.compareAndSet(false, true)) {
+            Thread.ofPlatform().name("restart").start(() -> restartNode(countSuspectedPeers));
+        }
+    }
+
+    private synchronized void stopNode() {
+        isStopping = true;
+        transferLeaders();
         waitUntilZero(
                 "replicas for which no partner vouches",
                 PIN_TIMEOUT_NANOS,
-                loop -> loop.components.getRaft().pinQuorumsForShutdown());
-        clientListener.close().awaitUninterruptibly();
+                () -> sumOverLoops(loop -> loop.components.getRaft().pinQuorumsForShutdown()));
+        drainAndExit(0);
+    }
+
+    private synchronized void restartNode(IntSupplier countSuspectedPeers) {
+        if (countSuspectedPeers.getAsInt() == 0 && transferLeaders() && countSuspectedPeers.getAsInt() == 0) {
+            drainAndExit(RESTART_EXIT_STATUS);
+        }
+        loops.forEach(loop -> loop.thread.execute(loop.components.getRaft()::cancelShutdown));
+        isRestarting.set(false);
+        ExitLog.logWithTimeout(() -> LOG.warn("cancelled the restart, because a shard needs this node"));
+    }
+
+    @CanIgnoreReturnValue
+    private boolean transferLeaders() {
+        ExitLog.logWithTimeout(() -> LOG.info("draining"));
+        loops.forEach(loop -> loop.thread.execute(loop.components.getRaft()::beginShutdown));
+        return waitUntilZero(
+                "leaders",
+                HANDOVER_TIMEOUT_NANOS,
+                () -> sumOverLoops(loop -> loop.components.getRaft().getLeaderCount()));
+    }
+
+    /** Everything acknowledged is in the log, so the process halts after the drain without closing the storage. */
+    private void drainAndExit(int exitStatus) {
+        clientListener.join().close().awaitUninterruptibly();
         loops.forEach(loop -> loop.thread.execute(loop.gateway::announceShutdown));
         LockSupport.parkNanos(CLIENT_GRACE_NANOS);
         loops.forEach(loop -> loop.thread.execute(loop.gateway::startDraining));
-        waitUntilZero("requests or responses", REQUEST_TIMEOUT_NANOS, loop -> loop.gateway.countUnfinishedWork());
+        waitUntilZero(
+                "requests or responses",
+                REQUEST_TIMEOUT_NANOS,
+                () -> sumOverLoops(loop -> loop.gateway.countUnfinishedWork()));
         LockSupport.parkNanos(DRAIN_SETTLE_NANOS);
         ExitLog.logWithTimeout(() -> LOG.info("stopped"));
-        Runtime.getRuntime().halt(0);
+        Runtime.getRuntime().halt(exitStatus);
     }
 
-    private void waitUntilZero(String description, long timeoutNanos, ToIntFunction<ServerLoop> getCount) {
+    /** Returns false after the timeout. */
+    @CanIgnoreReturnValue
+    private static boolean waitUntilZero(String description, long timeoutNanos, IntSupplier getCount) {
         long deadlineNanos = System.nanoTime() + timeoutNanos;
         while (true) {
-            int count = sumOverLoops(getCount);
+            int count = getCount.getAsInt();
             if (count == 0) {
-                return;
+                return true;
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 ExitLog.logWithTimeout(() -> LOG.warn("stopping with {} {} left", count, description));
-                return;
+                return false;
             }
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
         }

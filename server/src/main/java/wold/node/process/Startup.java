@@ -72,7 +72,8 @@ final class Startup {
     void startWarmUp(int replicaCount) {
         isWarmingUp = true;
         setReadyToLead(false);
-        var pause = new WarmUpPause(this::getServingLagNanos, this::isServingWriteLoad, LockSupport::parkNanos);
+        var pause = new WarmUpPause(
+                this::getServingLagNanos, this::isServingWriteLoad, node::hasLeaders, LockSupport::parkNanos);
         Runnable beforeStep = () -> {
             recovery.join();
             pause.yieldToWrites();

@@ -12,6 +12,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +68,7 @@ public final class WarmUp {
     /**
      * Starts a thread that warms up and then calls {@code onFinished}, after a failure too.
      *
-     * @param beforeStep may block
+     * @param beforeStep may block, or end the warm-up with a {@link CancellationException}
      * @param onLastPhase called when only the wait for the compiler remains, which then covers the code that real
      *     clients start to run
      */
@@ -115,6 +116,10 @@ public final class WarmUp {
             scenario.createTables();
             runRounds.accept(scenario);
             commitCount = scenario.getCommitCount();
+        } catch (CancellationException _) {
+            System.setErr(log);
+            LOG.info("warmed up as a leader under load");
+            return;
         } catch (RuntimeException | AssertionError error) {
             // The shadow cluster shares no state with the node, which is still correct.
             System.setErr(log);

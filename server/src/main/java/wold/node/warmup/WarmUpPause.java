@@ -3,6 +3,7 @@ package wold.node.warmup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -25,17 +26,29 @@ public final class WarmUpPause {
 
     private final LongSupplier lagNanos;
     private final BooleanSupplier hasWriteLoad;
+    private final BooleanSupplier hasLeaders;
     private final LongConsumer sleepNanos;
     private long totalPauseNanos;
+    private long leadingNanos;
 
     /** Unless the node serves ahead of its warm-up, {@code lagNanos} is 0 and {@code hasWriteLoad} is false. */
-    public WarmUpPause(LongSupplier lagNanos, BooleanSupplier hasWriteLoad, LongConsumer sleepNanos) {
+    public WarmUpPause(
+            LongSupplier lagNanos, BooleanSupplier hasWriteLoad, BooleanSupplier hasLeaders, LongConsumer sleepNanos) {
+        this.hasLeaders = hasLeaders;
         this.hasWriteLoad = hasWriteLoad;
         this.lagNanos = lagNanos;
         this.sleepNanos = sleepNanos;
     }
 
+    /** Throws {@link CancellationException} once the node has led under load for so long that its clients have warmed it up. */
     public void yieldToWrites() {
+        while (hasWriteLoad.getAsBoolean() && hasLeaders.getAsBoolean()) {
+            if (leadingNanos >= MAX_TOTAL_PAUSE_NANOS) {
+                throw new CancellationException();
+            }
+            sleepNanos.accept(POLL_INTERVAL_NANOS);
+            leadingNanos += POLL_INTERVAL_NANOS;
+        }
         if (hasWriteLoad.getAsBoolean()) {
             sleepNanos.accept(STEP_PAUSE_NANOS);
         }

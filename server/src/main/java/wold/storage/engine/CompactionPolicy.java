@@ -31,7 +31,7 @@ record CompactionPolicy(int fanIn, long minFileBytes) {
             long fileBytes,
             long garbageBytes,
             long deletedBytes,
-double sampledDeletedFraction,
+            double sampledDeletedFraction,
             long rowCount,
             long deletionCount,
             boolean isCompressed) {
@@ -126,7 +126,12 @@ double sampledDeletedFraction,
     private static double estimateDeletedBytes(List<FileSize> files, long totalBytes) {
         long deletionCount = files.stream().mapToLong(FileSize::deletionCount).sum();
         long valueCount = files.stream().mapToLong(FileSize::rowCount).sum() - deletionCount;
-        double sampledBytes = files.stream().mapToDouble(file -> file.sampledDeletedFraction() * (file.rowBytes() - file.deletedBytes())).sum();
-return files.stream().mapToLong(FileSize::deletedBytes).sum() + Math.max(sampledBytes, (double) totalBytes * deletionCount / Math.max(1, Math.max(deletionCount, valueCount)));
+        double sampledBytes = files.stream()
+                .mapToDouble(file -> file.sampledDeletedFraction() * (file.rowBytes() - file.deletedBytes()))
+                .sum();
+        return files.stream().mapToLong(FileSize::deletedBytes).sum()
+                + Math.max(
+                        sampledBytes,
+                        (double) totalBytes * deletionCount / Math.max(1, Math.max(deletionCount, valueCount)));
     }
 }

@@ -291,7 +291,7 @@ final class Compactor {
                 live.file().getFileBytes(),
                 sampler.getGarbageBytes(live.file()),
                 live.deletedBytes(),
-sampler.getDeletedFraction(live.file()),
+                sampler.getDeletedFraction(live.file()),
                 footer.rowCount(),
                 footer.deletionCount(),
                 footer.isCompressed());

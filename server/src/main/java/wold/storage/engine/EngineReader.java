@@ -85,18 +85,25 @@ final class EngineReader {
         return result;
     }
 
-    enum RowState { LIVE, OVERWRITTEN, DELETED }
+    enum RowState {
+        LIVE,
+        OVERWRITTEN,
+        DELETED
+    }
 
-/** Returns what {@code newerFiles} have done to an arbitrary row in the block at {@code offset} of {@code file}. */
+    /** Returns what {@code newerFiles} have done to an arbitrary row in the block at {@code offset} of {@code file}. */
     RowState sampleRowState(SortedFile file, long offset, List<LiveFile> newerFiles) {
         BlockReader reader = acquireReader();
         reader.readBlockAt(file, offset);
         byte[] key = reader.block.copyKey((int) (offset % reader.block.getRowCount()));
         RowState state = RowState.LIVE;
-if (findNewestFile(newerFiles, reader, key) != null) {
-state = reader.block.getValueLength(reader.block.findLowerBound(key)) < 0 ? RowState.DELETED : RowState.OVERWRITTEN;
-}
-releaseReader(reader); return state;
+        if (findNewestFile(newerFiles, reader, key) != null) {
+            state = reader.block.getValueLength(reader.block.findLowerBound(key)) < 0
+                    ? RowState.DELETED
+                    : RowState.OVERWRITTEN;
+        }
+        releaseReader(reader);
+        return state;
     }
 
     /** Returns the newest file with a row or a deletion of {@code key}, and leaves its block in {@code reader}. */

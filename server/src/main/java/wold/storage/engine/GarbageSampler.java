@@ -1,12 +1,12 @@
 package wold.storage.engine;
 
-import wold.storage.engine.EngineReader.RowState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import wold.storage.engine.EngineReader.RowState;
 
 /** Estimates how much of each file of one partition a newer file has overwritten or deleted, by looking up some rows. */
 final class GarbageSampler {
@@ -22,7 +22,7 @@ final class GarbageSampler {
     private final Map<SortedFile, Long> garbageBytesByFile = new HashMap<>();
 
     private final Map<SortedFile, Long> deletedBytesByFile = new HashMap<>();
-/** The least size of the partition since the last sample. */
+    /** The least size of the partition since the last sample. */
     private long baselineBytes;
 
     private Set<String> sampledFileNames = Set.of();
@@ -38,9 +38,11 @@ final class GarbageSampler {
     }
 
     /** Returns the fraction of {@code file} that deletions of single rows have made garbage. */
-double getDeletedFraction(SortedFile file) { return Math.min(1, (double) deletedBytesByFile.getOrDefault(file, 0L) / file.getFileBytes()); }
+    double getDeletedFraction(SortedFile file) {
+        return Math.min(1, (double) deletedBytesByFile.getOrDefault(file, 0L) / file.getFileBytes());
+    }
 
-/** Reads rows at equal distances in {@code files} if those have changed by more than {@code growthFactor}, and returns whether it did. */
+    /** Reads rows at equal distances in {@code files} if those have changed by more than {@code growthFactor}, and returns whether it did. */
     boolean sampleIfGrown(List<LiveFile> files, double growthFactor) {
         if (files.size() < 2) {
             return false;
@@ -55,15 +57,19 @@ double getDeletedFraction(SortedFile file) { return Math.min(1, (double) deleted
         baselineBytes = totalBytes;
         sampledFileNames = files.stream().map(live -> live.file().getName()).collect(Collectors.toSet());
         garbageBytesByFile.clear();
-deletedBytesByFile.clear();
+        deletedBytesByFile.clear();
         long strideBytes = Math.max(minStrideBytes, totalBytes / SAMPLE_COUNT);
         long offset = random.nextLong(strideBytes);
         for (int index = 0; index < files.size() - 1; index++) {
             SortedFile file = files.get(index).file();
             for (; offset < file.descriptor.footerOffset(); offset += strideBytes) {
-                RowState state = offset < files.get(index).getUnusedBytes() ? RowState.LIVE : reader.sampleRowState(file, offset, files.subList(index + 1, files.size()));
-if (state == RowState.DELETED) { deletedBytesByFile.merge(file, strideBytes, Long::sum); }
-if (state != RowState.LIVE) {
+                RowState state = offset < files.get(index).getUnusedBytes()
+                        ? RowState.LIVE
+                        : reader.sampleRowState(file, offset, files.subList(index + 1, files.size()));
+                if (state == RowState.DELETED) {
+                    deletedBytesByFile.merge(file, strideBytes, Long::sum);
+                }
+                if (state != RowState.LIVE) {
                     garbageBytesByFile.put(file, Math.min(file.getFileBytes(), getGarbageBytes(file) + strideBytes));
                 }
             }

@@ -2,7 +2,9 @@ package wold.node.warmup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +18,7 @@ final class WarmUpPauseTest {
         var pause = new WarmUpPause(
                 () -> WarmUpPause.MAX_LAG_NANOS + (nowNanos < MILLISECONDS.toNanos(lagEndMillis) ? 1 : 0),
                 () -> false,
+                () -> false,
                 nanos -> nowNanos += nanos);
         pause.yieldToWrites();
         pause.yieldToWrites();
@@ -24,9 +27,16 @@ final class WarmUpPauseTest {
 
     @Test
     void spreadsStepsUnderWriteLoad() {
-        var pause = new WarmUpPause(() -> 0, () -> true, nanos -> nowNanos += nanos);
+        var pause = new WarmUpPause(() -> 0, () -> true, () -> false, nanos -> nowNanos += nanos);
         pause.yieldToWrites();
         pause.yieldToWrites();
         assertThat(nowNanos).isEqualTo(2 * WarmUpPause.STEP_PAUSE_NANOS);
+    }
+
+    @Test
+    void cancelsTheWarmUpOfALoadedLeader() {
+        var pause = new WarmUpPause(() -> 0, () -> true, () -> true, nanos -> nowNanos += nanos);
+        assertThatThrownBy(pause::yieldToWrites).isInstanceOf(CancellationException.class);
+        assertThat(nowNanos).isEqualTo(WarmUpPause.MAX_TOTAL_PAUSE_NANOS);
     }
 }

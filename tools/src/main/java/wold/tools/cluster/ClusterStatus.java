@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.node.monitoring.ClusterReport;
 import wold.node.monitoring.NodeReport;
+import wold.node.monitoring.Slowdown;
 import wold.node.tls.CertificateStatus;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
@@ -199,6 +200,8 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                 parts.add("warming up");
             }
             parts.addAll(view.listWarnings());
+            parts.addAll(
+                    Objects.requireNonNullElse(report.slowdown(), Slowdown.NONE).listWarnings());
         }
         NodeEntry.State state = findState(view.node().name());
         if (state != null && state != NodeEntry.State.ACTIVE) {

@@ -1,6 +1,7 @@
 package wold.tools.command;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,14 +15,16 @@ import wold.tools.cluster.ClusterBootstrap;
 import wold.tools.cluster.ClusterDirectory;
 import wold.tools.cluster.ClusterRollback;
 import wold.tools.cluster.ClusterStatus;
+import wold.tools.cluster.CommandException;
 import wold.tools.cluster.DisasterRecovery;
 import wold.tools.cluster.LocalCluster;
 import wold.tools.cluster.MembershipCommands;
+import wold.tools.cluster.RollingRestart;
 
 @Command(
         name = "cluster",
         description =
-                "Run a three-site cluster on this machine; found, status, reset-date-floor, remove-node, recover and rollback also serve a deployed one.",
+                "Run a three-site cluster on this machine; found, status, restart, reset-date-floor, remove-node, recover and rollback also serve a deployed one.",
         subcommands = ClusterStartCommand.class)
 public final class ClusterCommand {
     /** Exit code 2 denotes a usage error. */
@@ -72,6 +75,37 @@ public final class ClusterCommand {
                 return 1;
             }
             return degradedNames.isEmpty() ? 0 : DEGRADED_EXIT_CODE;
+        }
+    }
+
+    @Command(
+            name = "restart",
+            description =
+                    "Restart every node while the cluster serves. Deployed nodes need a supervisor, such as systemd.")
+    void restartCluster(
+            @Mixin DirectoryOption directory,
+            @Option(
+                            names = "--batch-percent",
+                            defaultValue = "25",
+                            paramLabel = "N",
+                            description =
+                                    "The share of a site's nodes that restart together. Default: ${DEFAULT-VALUE}.")
+                    int batchPercent,
+            @Option(
+                            names = "--timeout-seconds",
+                            defaultValue = "600",
+                            paramLabel = "N",
+                            description =
+                                    "The longest wait for a node or for a healthy cluster. Default: ${DEFAULT-VALUE}.")
+                    int timeoutSeconds) {
+        if (batchPercent < 1 || batchPercent > 100 || timeoutSeconds < 1) {
+            throw new CommandException("expected --batch-percent=%d from 1 to 100, and a positive --timeout-seconds=%d"
+                    .formatted(batchPercent, timeoutSeconds));
+        }
+        var cluster = new ClusterDirectory(directory.path);
+        try (AdminClient client = new AdminClient(cluster.readClusterFile())) {
+            new RollingRestart(cluster, client, Duration.ofSeconds(timeoutSeconds))
+                    .restartNodes(batchPercent, System.out::println);
         }
     }
 

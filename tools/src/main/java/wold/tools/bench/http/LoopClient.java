@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.signature.SignatureHeaders;
@@ -123,28 +124,34 @@ public final class LoopClient implements AutoCloseable {
     }
 
     private NodeClient selectNode(int site, int fallbackOffset) {
-        NodeClient node = findAvailableNode(site);
+        NodeClient node = findNearestNode(
+                site, fallbackOffset, candidate -> candidate.isAvailable() && candidate.drawAdmission());
+        if (node == null) {
+            node = findNearestNode(site, fallbackOffset, NodeClient::isAvailable);
+        }
         if (node != null) {
             return node;
         }
-        int siteCount = nodesBySite.size();
-        for (int step = 0; step < siteCount - 1; step++) {
-            node = findAvailableNode((site + 1 + (fallbackOffset + step) % (siteCount - 1)) % siteCount);
-            if (node != null) {
-                return node;
-            }
-        }
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        List<NodeClient> nodes = nodesBySite.get(random.nextInt(siteCount));
+        List<NodeClient> nodes = nodesBySite.get(random.nextInt(nodesBySite.size()));
         return nodes.get(random.nextInt(nodes.size()));
     }
 
-    private @Nullable NodeClient findAvailableNode(int site) {
+    private @Nullable NodeClient findNearestNode(int site, int fallbackOffset, Predicate<NodeClient> isEligible) {
+        NodeClient node = findNode(site, isEligible);
+        int siteCount = nodesBySite.size();
+        for (int step = 0; node == null && step < siteCount - 1; step++) {
+            node = findNode((site + 1 + (fallbackOffset + step) % (siteCount - 1)) % siteCount, isEligible);
+        }
+        return node;
+    }
+
+    private @Nullable NodeClient findNode(int site, Predicate<NodeClient> isEligible) {
         List<NodeClient> nodes = nodesBySite.get(site);
         for (int step = 0; step < nodes.size(); step++) {
             cursorBySite[site] = (cursorBySite[site] + 1) % nodes.size();
             NodeClient node = nodes.get(cursorBySite[site]);
-            if (node.isAvailable()) {
+            if (isEligible.test(node)) {
                 return node;
             }
         }

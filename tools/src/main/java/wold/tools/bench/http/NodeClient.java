@@ -13,6 +13,7 @@ import io.netty.util.AsciiString;
 import java.net.URI;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** One loop's connections to one node, and whether that node is considered available. */
@@ -22,12 +23,17 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
     /** A timeout counts against the node only if no other response arrived for this long. */
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** As in the client library and the HAProxy example, a node's share grows over this time after an outage. */
+    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     final AsciiString host;
     final RequestHeaders headers;
     final EventLoop loop;
     final URI uri;
     private final ClientSettings settings;
     private boolean available = true;
+    private long lastSuccessNanos = System.nanoTime();
+    private long slowStartEndNanos = lastSuccessNanos;
     private long clockOffsetMillis;
     private long lastResponseNanos = System.nanoTime() - SILENCE_NANOS;
 
@@ -50,6 +56,13 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
 
     final boolean isAvailable() {
         return available;
+    }
+
+    /** Returns true at random during the slow start, and always afterwards. */
+    final boolean drawAdmission() {
+        return slowStartEndNanos - lastSuccessNanos <= 0
+                || slowStartEndNanos - System.nanoTime()
+                        <= ThreadLocalRandom.current().nextLong(SLOW_START_NANOS);
     }
 
     /** Withholds requests until a probe has succeeded. */
@@ -76,6 +89,12 @@ abstract sealed class NodeClient permits Http1NodeClient, Http2NodeClient {
         if (status == 503) {
             available = false;
         } else if (status < 500) {
+            if (!available) {
+                // A short outage leaves most of the share.
+                slowStartEndNanos =
+                        lastResponseNanos + Math.min(SLOW_START_NANOS, lastResponseNanos - lastSuccessNanos);
+            }
+            lastSuccessNanos = lastResponseNanos;
             available = true;
         }
     }
