@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import wold.crypto.MasterKey;
 import wold.gateway.api.Api;
 import wold.gateway.api.ArnScope;
@@ -54,7 +55,11 @@ final class ShadowNode implements Network, AutoCloseable {
         var storage = new StorageEnvironment(
                 disk,
                 disk,
-                new EncryptionSettings(List.of(MasterKey.generateKey(cluster.random)), cluster.random, Long.MAX_VALUE),
+                new EncryptionSettings(
+                        List.of(MasterKey.generateKey(
+                                new SplittableRandom(identity.self().id()))),
+                        cluster.random,
+                        Long.MAX_VALUE),
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
                 _ -> {},
                 storageTasks::add,
