@@ -140,6 +140,7 @@ class ArchitectureTest {
                         "client",
                         "loop",
                         "contention",
+                        "changelog",
                         "protocol",
                         "support"),
                 Set.of("ShardLeader"));

@@ -214,6 +214,7 @@ public final class ItemExpiry {
     private @Nullable WriteAction createAction(Scan scan, Value item, byte[] keyAttributes, Value expiryTime) {
         if (!IdempotencyRetention.isIdempotencyItem(item, scan.table())) {
             return WriteAction.createDelete(keyAttributes)
+                    .markExpiry()
                     .setCondition("#expiry = :scanned")
                     .setNames(Items.encode(Map.of("#expiry", scan.attribute())))
                     .setValues(Items.encode(Map.of(":scanned", expiryTime)));
@@ -241,6 +242,7 @@ public final class ItemExpiry {
             return null;
         }
         return WriteAction.createDelete(keyAttributes)
+                .markExpiry()
                 .setCondition("#expiry = :scanned AND #stamp = :stamp")
                 .setNames(names)
                 .setValues(Items.encode(Map.of(":scanned", expiryTime, ":stamp", stamp)));

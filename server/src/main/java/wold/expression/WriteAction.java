@@ -28,6 +28,7 @@ public final class WriteAction {
     byte @Nullable [] values;
     ReturnValues returnValues = ReturnValues.NONE;
     boolean returnOldOnConditionFailure;
+    boolean isExpiry;
     int actionCount = 1;
     Dialect dialect = Dialect.STANDARD;
 
@@ -97,6 +98,12 @@ public final class WriteAction {
 
     public WriteAction setReturnValues(ReturnValues newReturnValues) {
         returnValues = newReturnValues;
+        return this;
+    }
+
+    /** Only for a delete. See {@link WritePrograms#isExpiry}. */
+    public WriteAction markExpiry() {
+        isExpiry = true;
         return this;
     }
 

@@ -16,6 +16,9 @@ public final class WritePrograms {
     static final int RETURNS_OLD_ITEM_ON_FAILURE = 0x40;
     static final int RETURNS_TARGETS_ONLY = 0x80;
 
+    /** Only in a delete, which has no targets. */
+    private static final int IS_EXPIRY = RETURNS_TARGETS_ONLY;
+
     /** In the second byte, above the count of actions. */
     private static final int MEASURES_OLD_ITEM = 0x80;
 
@@ -46,6 +49,11 @@ public final class WritePrograms {
     /** Returns the item that a put stores, or null for another kind of program. */
     public static byte @Nullable [] findPutItem(byte[] program) {
         return isPut(program) ? getAttributes(program).toByteArray() : null;
+    }
+
+    /** Returns whether {@code program} deletes an item because its time to live has ended. */
+    public static boolean isExpiry(byte[] program) {
+        return getKind(program) == Kind.DELETE && hasFlag(program, IS_EXPIRY);
     }
 
     public static boolean isPut(byte[] program) {
@@ -112,6 +120,7 @@ public final class WritePrograms {
         };
         return action.kind.ordinal()
                 | returnFlag
+                | (action.isExpiry ? IS_EXPIRY : 0)
                 | (action.condition == null ? 0 : HAS_CONDITION)
                 | (action.update == null ? 0 : HAS_UPDATE)
                 | (action.returnOldOnConditionFailure ? RETURNS_OLD_ITEM_ON_FAILURE : 0);

@@ -1,5 +1,6 @@
 package wold.runtime;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,11 @@ public interface ShardStore {
 
     /** Copies a row in. A null {@code value} deletes the row. */
     void put(byte[] key, byte @Nullable [] value);
+
+    /** Copies a row with a key of {@link SeriesKeys} in. Only {@link #scan} reads it, in ascending order. */
+    default void appendSeriesRow(byte[] key, byte[] valueSource, int valueLength) {
+        put(key, Arrays.copyOf(valueSource, valueLength));
+    }
 
     /** Reclaims the space of keys that are never read or written again. Their rows may disappear at any later time. */
     void discardRange(KeyRange range);

@@ -54,6 +54,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         this.replica = replica;
         this.onClosed = onClosed;
         state = new ShardState(
+                replica.getShard(),
                 store,
                 new TokenLedger(services.ledgerPages, store, services.settings.tokenRetentionMillis()),
                 listener);

@@ -56,6 +56,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         int epoch;
         /** That of the vote, or the commit timestamp if an earlier leader appended the Decision. */
         long timestamp;
+        /** That of the vote. If an earlier leader appended the Decision, the first part has the sum. */
+        int recordCount;
         /** Empty for a yes vote. */
         List<Reason> reasons = List.of();
 
@@ -329,6 +331,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         part.writeUnits = report.writeUnits();
         part.epoch = report.epoch();
         part.timestamp = report.timestamp();
+        part.recordCount = report.recordCount();
         part.voteDurable = report.durable();
         part.awaitsEarlierVote = false;
         slotDelayMillis = Math.max(slotDelayMillis, report.slotDelayMillis());
@@ -341,6 +344,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         part.writeUnits = answer.writeUnits();
         part.epoch = answer.epoch();
         part.timestamp = answer.timestamp();
+        part.recordCount = answer.recordCount();
         part.voteDurable = true;
         released |= answer.released();
     }
@@ -462,6 +466,15 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return timestamp;
     }
 
+    /** Returns the number of stream records of the votes held now. */
+    int getRecordCount() {
+        int recordCount = 0;
+        for (Part part : parts) {
+            recordCount += part.recordCount;
+        }
+        return recordCount;
+    }
+
     boolean hasAllDurableVotes() {
         for (Part part : parts) {
             if (!part.voteDurable) {
@@ -545,6 +558,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
             parts[partIndex].voteIndex = reader.readVarlong();
             parts[partIndex].epoch = decision.epoch();
             parts[partIndex].timestamp = decision.timestamp();
+            parts[partIndex].recordCount = partIndex == 0 ? decision.recordCount() : 0;
         }
     }
 

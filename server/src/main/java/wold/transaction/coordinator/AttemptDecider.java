@@ -153,7 +153,8 @@ final class AttemptDecider {
                             attempt.getId(),
                             Objects.requireNonNull(part.getVoteId()),
                             attempt.getEpoch(),
-                            attempt.getTimestamp()));
+                            attempt.getTimestamp(),
+                            attempt.getRecordCount()));
             services.reachFaultPoint("coordinator.afterConditionalCommit");
         }
     }
@@ -210,7 +211,8 @@ final class AttemptDecider {
                         outcome.encode(),
                         voteIds,
                         attempt.getEpoch(),
-                        attempt.getTimestamp()),
+                        attempt.getTimestamp(),
+                        attempt.getRecordCount()),
                 isAwaited);
         attempt.recordDecision(outcome, decisionIndex);
         services.timers.cancelTask(attempt.timerId, attempt);
@@ -254,7 +256,13 @@ final class AttemptDecider {
 
     private void sendResolve(Attempt attempt, Part part, @Nullable Position voteId) {
         var resolve = new Message.Resolve(
-                attempt.getId(), attempt.leader.term, voteId, false, attempt.getEpoch(), attempt.getTimestamp());
+                attempt.getId(),
+                attempt.leader.term,
+                voteId,
+                false,
+                attempt.getEpoch(),
+                attempt.getTimestamp(),
+                attempt.getRecordCount());
         if (voteId == null) {
             // The part may still wait for the answer to its Prepare.
             services.sender.sendToShard(part.shard, resolve);

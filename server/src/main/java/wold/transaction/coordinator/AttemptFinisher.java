@@ -54,7 +54,8 @@ final class AttemptFinisher {
                             part.getVoteId(),
                             attempt.hasCommittedDecision(),
                             attempt.getEpoch(),
-                            attempt.getTimestamp()));
+                            attempt.getTimestamp(),
+                            attempt.getRecordCount()));
         }
     }
 
@@ -123,6 +124,7 @@ final class AttemptFinisher {
                         attempt.isCommitted() ? part.getVoteId() : null,
                         true,
                         attempt.getEpoch(),
-                        attempt.getTimestamp()));
+                        attempt.getTimestamp(),
+                        attempt.getRecordCount()));
     }
 }

@@ -144,7 +144,11 @@ final class PrepareSender {
                 || part.delegationDeclined
                 || (agent != null && isAgent && agent.finalPrepareCount == 0);
         Message.Delegation delegation = agent != null && isAgent && agent.finalPrepareCount > 0
-                ? new Message.Delegation(agent.requestPosition, attempt.getEpoch(), attempt.getTimestamp())
+                ? new Message.Delegation(
+                        agent.requestPosition,
+                        attempt.getEpoch(),
+                        attempt.getTimestamp(),
+                        attempt.getRecordCount() - part.recordCount)
                 : null;
         part.sendMessage(
                 services,

@@ -64,7 +64,7 @@ final class CapacityMeter {
             WriteSet.Effect effect = effects.get(index);
             ItemChange change = Objects.requireNonNull(effect.change());
             int units = Math.max(oldItemUnits[index], Items.getWriteUnits(change.value()));
-            changes.add(new ItemChange(change.key(), change.isWrite(), change.value(), units));
+            changes.add(change.withWriteUnits(units));
             effects.set(
                     index, new WriteSet.Effect(changes.getLast(), effect.reason(), effect.oldItem(), effect.keyHash()));
         }

@@ -51,6 +51,7 @@ public final class Participant {
                     stored.vote().reasons(),
                     nowNanos);
             vote.resolution = stored.resolution();
+            vote.recordCount = stored.vote().recordCount();
             items.addInheritedMark(
                     vote, ItemChange.decodeAll(new ByteReader(stored.vote().changes())));
             vote.writeUnits = ItemChange.listWriteUnits(vote.getChanges());
@@ -135,7 +136,8 @@ public final class Participant {
                         List.of(),
                         false,
                         0,
-                        TimestampClock.NO_TIMESTAMP)
+                        TimestampClock.NO_TIMESTAMP,
+                        0)
                 : new Message.QueryAnswer(
                         attempt,
                         leader.shard,
@@ -145,7 +147,8 @@ public final class Participant {
                         vote.writeUnits,
                         vote.resolution == Resolution.RELEASED,
                         leader.getEpoch(vote.index),
-                        vote.timestamp);
+                        vote.timestamp,
+                        vote.recordCount);
         leader.awaitCommit(() -> services.sender.sendMessage(senderId, attempt.shard(), answer));
     }
 }

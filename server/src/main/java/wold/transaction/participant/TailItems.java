@@ -161,7 +161,11 @@ public final class TailItems {
         leader.addMark(mark);
         for (Effect effect : effects) {
             ItemChange change = Objects.requireNonNull(effect.change());
-            mark.reservedBytes += change.key().length + PayloadSizes.getItemBytes(change.value());
+            mark.reservedBytes += change.key().length
+                    + PayloadSizes.getItemBytes(change.value())
+                    + (change.capture() == null
+                            ? 0
+                            : PayloadSizes.getItemBytes(change.capture().oldImage()));
             boolean isShared = !change.isWrite() && (isInherited || services.conflictModes.isPipelined(change.key()));
             ItemMarks.addChange(leader.marks, change, mark.itemCount++, effect.keyHash(), isShared);
             if (change.isWrite()) {

@@ -31,6 +31,9 @@ public final class Vote extends Mark {
 
     /** The capacity units of each change; empty if all have 1. */
     List<Integer> writeUnits = List.of();
+    /** The number of its changes with a stream record. */
+    int recordCount;
+
     /** The first hot item that it marks. */
     ContentionTracker.@Nullable Contention hotItem;
     /** Whether the coordinator was told of it before it was durable. */

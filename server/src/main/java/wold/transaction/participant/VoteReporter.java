@@ -34,7 +34,8 @@ public final class VoteReporter {
                         vote.slotDelayMillis,
                         vote.hotItem != null,
                         vote.leader.getEpoch(vote.index),
-                        vote.timestamp));
+                        vote.timestamp,
+                        vote.recordCount));
     }
 
     public void onProgress(ShardLeader leader) {

@@ -24,7 +24,7 @@ final class VoteResolver {
             vote.coordinatorId = senderId;
             // A vote under another id came from a duplicate Prepare after the committed vote was dropped.
             if (vote.getId().equals(resolve.voteId())) {
-                installVote(vote, resolve.epoch(), resolve.timestamp(), resolve.drop());
+                installVote(vote, resolve.epoch(), resolve.timestamp(), resolve.recordCount(), resolve.drop());
             } else {
                 resolveVote(vote, Resolution.RELEASED, resolve.drop());
             }
@@ -58,9 +58,9 @@ final class VoteResolver {
     }
 
     /** Installs a last agent's new yes vote before its commit, which is the commit point of the attempt. */
-    void installFinalVote(Vote vote) {
+    void installFinalVote(Vote vote, int recordCount) {
         vote.installedAtOnce = true;
-        resolveVote(vote, Resolution.INSTALLED, false);
+        resolveVote(vote, Resolution.INSTALLED, false, 0, recordCount);
         services.reachFaultPoint("participant.afterFinalInstall");
     }
 
@@ -69,30 +69,30 @@ final class VoteResolver {
     }
 
     private void installConditionally(Vote vote, Message.ConditionalCommit commit) {
-        installVote(vote, commit.epoch(), commit.timestamp(), false);
+        installVote(vote, commit.epoch(), commit.timestamp(), commit.recordCount(), false);
         services.reachFaultPoint("participant.afterConditionalInstall");
     }
 
     /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
-    private void installVote(Vote vote, int epoch, long commitTimestamp, boolean drop) {
+    private void installVote(Vote vote, int epoch, long commitTimestamp, int recordCount, boolean drop) {
         if (epoch != 0 && vote.isPending()) {
             vote.leader.snapshot.prepareInstall(vote.index, vote.getChanges(), epoch);
         }
         vote.leader.timestamps.advanceTo(commitTimestamp);
-        resolveVote(vote, Resolution.INSTALLED, drop, commitTimestamp - vote.timestamp);
+        resolveVote(vote, Resolution.INSTALLED, drop, commitTimestamp - vote.timestamp, recordCount);
     }
 
     private void resolveVote(Vote vote, Resolution resolution, boolean drop) {
-        resolveVote(vote, resolution, drop, 0);
+        resolveVote(vote, resolution, drop, 0, 0);
     }
 
-    private void resolveVote(Vote vote, Resolution resolution, boolean drop, long timestampDelta) {
+    private void resolveVote(Vote vote, Resolution resolution, boolean drop, long timestampDelta, int recordCount) {
         boolean wasPending = vote.isPending();
         if (!wasPending && !drop) {
             return;
         }
-        long index =
-                vote.leader.appendCommand(new Command.Resolve(vote.index, resolution, drop, timestampDelta), false);
+        long index = vote.leader.appendCommand(
+                new Command.Resolve(vote.index, resolution, drop, timestampDelta, recordCount), false);
         if (drop) {
             VoteTable.dropVote(vote);
         }

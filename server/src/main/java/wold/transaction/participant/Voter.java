@@ -155,7 +155,7 @@ final class Voter {
         int knownBytes = 0;
         for (int index = 0; index < operations.size(); index++) {
             Operation operation = operations.get(index);
-            knownBytes += isBlind(operation) ? 0 : items.getKnownBytes(leader, operation.key());
+            knownBytes += isBlind(leader, operation) ? 0 : items.getKnownBytes(leader, operation.key());
         }
         if (prepare.allowedBytes() != Message.Prepare.TOO_LARGE
                 && !admitVote(
@@ -201,11 +201,12 @@ final class Voter {
         long index = yes
                 ? appendYesVote(leader, prepare, timestamp, writeSet)
                 : leader.appendCommand(
-                        new Command.Vote(prepare.attempt(), reasons, timestamp, ItemChange.NO_CHANGES), true);
+                        new Command.Vote(prepare.attempt(), reasons, timestamp, 0, ItemChange.NO_CHANGES), true);
         Vote vote = new Vote(
                 leader, prepare.attempt(), leader.term, index, timestamp, reasons, services.markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
         vote.writeUnits = writeUnits;
+        vote.recordCount = yes ? writeSet.recordCount : 0;
         vote.writerId = prepare.writerId();
         vote.noticeNodeId = prepare.noticeNodeId();
         vote.isFinal = delegation != null;
@@ -217,7 +218,7 @@ final class Voter {
             leader.collectedReads.recordVote(prepare.attempt());
         }
         if (yes && delegation != null && leader.retainsVotesAfter(delegation.requestPosition())) {
-            resolver.installFinalVote(vote);
+            resolver.installFinalVote(vote, delegation.recordCount() + vote.recordCount);
         }
         hotItems.recordVote(vote, prepare);
         return vote;
@@ -270,7 +271,7 @@ final class Voter {
 
     private long appendYesVote(ShardLeader leader, Message.Prepare prepare, long timestamp, WriteSet writeSet) {
         writeSets.appendBeforeImages(leader, prepare.operations(), writeSet);
-        writeSet.writeChanges(leader.beginYesVote(prepare.attempt(), timestamp));
+        writeSet.writeChanges(leader.beginYesVote(prepare.attempt(), timestamp, writeSet.recordCount));
         return leader.endVote();
     }
 
@@ -283,7 +284,7 @@ final class Voter {
                 index < prepare.operations().size() && itemBytes <= RequestMemory.MAX_TRANSACTION_BYTES;
                 index++) {
             Operation operation = prepare.operations().get(index);
-            byte[] value = !isBlind(operation) && needsItem(leader, operation)
+            byte[] value = !isBlind(leader, operation) && needsItem(leader, operation)
                     ? items.getValue(leader, operation.key())
                     : null;
             if (value == ShardStore.NOT_CACHED) {
@@ -309,7 +310,7 @@ final class Voter {
             @Nullable CapacityMeter meter,
             boolean includesImages) {
         List<byte[]> keys = prepare.operations().stream()
-                .filter(operation -> (includesImages || !isBlind(operation)) && needsItem(leader, operation))
+                .filter(operation -> (includesImages || !isBlind(leader, operation)) && needsItem(leader, operation))
                 .map(Operation::key)
                 .toList();
         loadKeys(leader, senderId, prepare, meter, keys);

@@ -38,6 +38,9 @@ final class WriteSet {
     /** The old items of blind writes, which are read only for a snapshot. */
     int imageBytes;
 
+    /** The number of changes with a stream record. */
+    int recordCount;
+
     WriteSet(int operationCount) {
         effects = new ArrayList<>(operationCount);
     }

@@ -1,5 +1,6 @@
 package wold.transaction.participant;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.expression.Evaluation;
@@ -12,6 +13,8 @@ import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.ItemMarks.Item;
 import wold.transaction.participant.WriteSet.Effect;
 import wold.transaction.participant.WriteSet.Status;
+import wold.transaction.protocol.Capture;
+import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
@@ -56,7 +59,7 @@ final class WriteSetEvaluator {
                 break;
             }
             int oldItemBytes = PayloadSizes.getItemBytes(effect.oldItem());
-            if (isBlind(operation)) {
+            if (isBlind(leader, operation)) {
                 writeSet.itemBytes += effect.getNewItemBytes();
                 writeSet.imageBytes += oldItemBytes;
             } else {
@@ -65,18 +68,20 @@ final class WriteSetEvaluator {
             writeSet.effects.add(effect);
             if (effect.change() == null) {
                 writeSet.status = Status.REJECTED;
+            } else if (effect.change().capture() != null) {
+                writeSet.recordCount++;
             }
         }
         return writeSet;
     }
 
-    /** The old item of a blind write does not count against the transaction's size limit. */
-    static boolean isBlind(Operation operation) {
-        return !WritePrograms.readsItem(operation.program());
+    /** The old item of a blind write does not count against the transaction's size limit. No write with a stream is blind. */
+    static boolean isBlind(ShardLeader leader, Operation operation) {
+        return !WritePrograms.readsItem(operation.program()) && leader.findOpenStream(operation.key()) == null;
     }
 
     static boolean readsItem(ShardLeader leader, Operation operation) {
-        return WritePrograms.readsItem(operation.program())
+        return !isBlind(leader, operation)
                 || (leader.hasOpenSnapshot && !leader.snapshot.hasEarlyImage(operation.key()));
     }
 
@@ -101,7 +106,7 @@ final class WriteSetEvaluator {
     void appendEarlyImages(ShardLeader leader, List<Operation> operations, WriteSet writeSet) {
         for (int index = 0; index < writeSet.effects.size(); index++) {
             byte[] oldItem = writeSet.effects.get(index).oldItem();
-            if (oldItem != null && isBlind(operations.get(index))) {
+            if (oldItem != null && isBlind(leader, operations.get(index))) {
                 leader.snapshot.appendEarlyImage(operations.get(index).key(), oldItem);
                 reserveImageMemory(leader, PayloadSizes.getItemBytes(oldItem));
             }
@@ -125,7 +130,12 @@ final class WriteSetEvaluator {
         }
         return switch (evaluator.evaluate(operation.program(), value)) {
             case Evaluation.Write write ->
-                new Effect(new ItemChange(key, true, write.newItem()), Reason.NONE, value, hash);
+                new Effect(
+                        new ItemChange(
+                                key, true, write.newItem(), 1, captureWrite(leader, operation, value, write.newItem())),
+                        Reason.NONE,
+                        value,
+                        hash);
             case Evaluation.Unchanged _ -> new Effect(new ItemChange(key, false, null), Reason.NONE, value, hash);
             case Evaluation.ConditionFailed failed ->
                 new Effect(
@@ -137,6 +147,20 @@ final class WriteSetEvaluator {
                         hash);
             case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value, hash);
         };
+    }
+
+    /** Returns null if the write has no stream record. Items are canonical, so equal ones have equal bytes. */
+    private static @Nullable Capture captureWrite(
+            ShardLeader leader, Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+        Command.SetStream stream = leader.findOpenStream(operation.key());
+        return stream == null || Arrays.equals(oldItem, newItem)
+                ? null
+                : new Capture(
+                        stream.streamId(),
+                        oldItem == null,
+                        WritePrograms.isExpiry(operation.program()),
+                        stream.view().hasNewImage(),
+                        stream.view().hasOldImage() ? oldItem : null);
     }
 
     /** Returns whether a reservation for a writer rejects {@code operation}. A write ends the reservation. */

@@ -3,6 +3,7 @@ package wold.transaction.protocol;
 import java.util.List;
 import wold.item.Digest;
 import wold.item.HashRange;
+import wold.item.StreamView;
 import wold.ledger.RecordOrigin;
 import wold.time.TimestampClock;
 
@@ -17,16 +18,25 @@ public sealed interface Command {
             implements Command {}
 
     /** {@code outcome} is an encoded {@link Outcome}; a commit has the term and index of each vote, in participant order. */
-    record Decision(long beginIndex, long clockMillis, byte[] outcome, byte[] voteIds, int epoch, long timestamp)
+    record Decision(
+            long beginIndex,
+            long clockMillis,
+            byte[] outcome,
+            byte[] voteIds,
+            int epoch,
+            long timestamp,
+            int recordCount)
             implements Command {}
 
     record End(long[] beginIndexes) implements Command {}
 
-    /** A no vote has reasons; a yes vote has the encoded {@link ItemChange} of every item that it marks. */
-    record Vote(Position attempt, List<Reason> reasons, long timestamp, byte[] changes) implements Command {}
+    /** A no vote has reasons; a yes vote has the encoded {@link ItemChange} of every item that it marks, of which {@code recordCount} have a {@link Capture}. */
+    record Vote(Position attempt, List<Reason> reasons, long timestamp, int recordCount, byte[] changes)
+            implements Command {}
 
-    /** Resolves a vote, unless it is resolved already, and with {@code drop} removes it. The commit timestamp exceeds that of the vote by {@code timestampDelta}. */
-    record Resolve(long voteIndex, Resolution resolution, boolean drop, long timestampDelta) implements Command {}
+    /** Resolves a vote, unless it is resolved already, and with {@code drop} removes it. The commit timestamp exceeds that of the vote by {@code timestampDelta}. The attempt has {@code recordCount} stream records on all shards. */
+    record Resolve(long voteIndex, Resolution resolution, boolean drop, long timestampDelta, int recordCount)
+            implements Command {}
 
     /** Removes resolved votes. */
     record DropVotes(long[] voteIndexes) implements Command {}
@@ -67,6 +77,16 @@ public sealed interface Command {
 
     /** A hidden table keeps its rows, but is rejected like a dropped one. The entry with the highest {@code mapVersion} decides. */
     record SetTableHidden(int tableId, boolean isHidden, long mapVersion) implements Command {}
+
+    /**
+     * Opens or closes a stream, each at most once. The votes and plain writes above {@code timestamp} follow this entry, so they have
+     * a {@link Capture} exactly if it opens.
+     */
+    record SetStream(int streamId, int tableId, StreamView view, boolean isOpen, long timestamp) implements Command {
+        public SetStream withTimestamp(long newTimestamp) {
+            return new SetStream(streamId, tableId, view, isOpen, newTimestamp);
+        }
+    }
 
     record FenceMap(long minMapVersion) implements Command {}
 

@@ -7,6 +7,7 @@ import static wold.transaction.protocol.FieldCodec.writeDigest;
 import java.util.List;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.item.StreamView;
 import wold.ledger.RecordOrigin;
 
 /** The stored encoding of a {@link Command}: its type, then its body. {@link ShardState} reads only what it needs. */
@@ -29,7 +30,8 @@ public final class CommandCodec {
         SET_TABLE_HIDDEN,
         SET_DATE_LIMIT,
         SET_RANGE,
-        ADVANCE_TIMESTAMP
+        ADVANCE_TIMESTAMP,
+        SET_STREAM
     }
 
     private static final Type[] TYPES = Type.values();
@@ -58,19 +60,22 @@ public final class CommandCodec {
                         .writeVarint(decision.clockMillis())
                         .writeBytes(decision.outcome())
                         .writeBytes(decision.voteIds());
-                writer.writeVarint(decision.epoch()).writeLong(decision.timestamp());
+                writer.writeVarint(decision.epoch())
+                        .writeLong(decision.timestamp())
+                        .writeVarint(decision.recordCount());
             }
             case Command.End end -> writeIndexes(writeType(writer, Type.END), end.beginIndexes());
             case Command.DropVotes drop -> writeIndexes(writeType(writer, Type.DROP_VOTES), drop.voteIndexes());
             case Command.Vote vote ->
-                writeVoteHeader(writer, vote.attempt(), vote.reasons(), vote.timestamp())
+                writeVoteHeader(writer, vote.attempt(), vote.reasons(), vote.timestamp(), vote.recordCount())
                         .writeRaw(vote.changes(), 0, vote.changes().length);
             case Command.Resolve resolve ->
                 writeType(writer, Type.RESOLVE)
                         .writeVarint(resolve.voteIndex())
                         .writeByte(resolve.resolution().ordinal())
                         .writeBoolean(resolve.drop())
-                        .writeVarint(resolve.timestampDelta());
+                        .writeVarint(resolve.timestampDelta())
+                        .writeVarint(resolve.recordCount());
             case Command.Write write ->
                 writeLeadingTimestamp(writeType(writer, Type.WRITE), write.timestamp())
                         .writeRaw(write.changes(), 0, write.changes().length);
@@ -100,6 +105,7 @@ public final class CommandCodec {
                 writeType(writer, Type.ADVANCE_TIMESTAMP)
                         .writeLong(advance.timestamp())
                         .writeLong(advance.wallMillis());
+            case Command.SetStream stream -> writeSetStream(writeType(writer, Type.SET_STREAM), stream);
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Command.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Command.SetRange entry -> entry.range().writeTo(writeType(writer, Type.SET_RANGE));
@@ -109,10 +115,16 @@ public final class CommandCodec {
 
     /** The changes fill the rest of the entry. */
     public static ByteWriter writeVoteHeader(
-            ByteWriter writer, Position attempt, List<Reason> reasons, long timestamp) {
+            ByteWriter writer, Position attempt, List<Reason> reasons, long timestamp, int recordCount) {
         FieldCodec.writeReasons(writeType(writer, Type.VOTE), reasons);
         FieldCodec.writePosition(writer, attempt);
-        return writeLeadingTimestamp(writer, timestamp);
+        writeLeadingTimestamp(writer, timestamp);
+        return timestamp == NO_TIMESTAMP ? writer : writer.writeVarint(recordCount);
+    }
+
+    /** Reads the count that follows the {@code timestamp} of a vote. It outlasts the changes, which a resolved vote lacks. */
+    public static int readRecordCount(ByteReader body, long timestamp) {
+        return timestamp == NO_TIMESTAMP ? 0 : body.readVarint();
     }
 
     private static ByteWriter writeLeadingTimestamp(ByteWriter writer, long timestamp) {
@@ -150,13 +162,16 @@ public final class CommandCodec {
                 body.readBytes(),
                 body.readBytes(),
                 body.hasRemaining() ? body.readVarint() : 0,
-                readTrailingTimestamp(body));
+                readTrailingTimestamp(body),
+                body.hasRemaining() ? body.readVarint() : 0);
     }
 
     public static Command.Vote readVote(ByteReader body) {
         List<Reason> reasons = FieldCodec.readReasons(body);
+        Position attempt = FieldCodec.readPosition(body);
+        long timestamp = readLeadingTimestamp(body);
         return new Command.Vote(
-                FieldCodec.readPosition(body), reasons, readLeadingTimestamp(body), body.readRaw(body.getRemaining()));
+                attempt, reasons, timestamp, readRecordCount(body, timestamp), body.readRaw(body.getRemaining()));
     }
 
     /** Returns whether the vote's reason count is 0, without advancing {@code body}. */
@@ -167,7 +182,7 @@ public final class CommandCodec {
     /** Advances the {@code body} of a vote to its changes, and returns it. */
     public static ByteReader skipToChanges(ByteReader body) {
         readVoteAttempt(body);
-        readLeadingTimestamp(body);
+        readRecordCount(body, readLeadingTimestamp(body));
         return body;
     }
 
@@ -182,7 +197,8 @@ public final class CommandCodec {
                 body.readVarlong(),
                 body.readEnum(RESOLUTIONS),
                 body.readBoolean(),
-                body.hasRemaining() ? body.readVarlong() : 0);
+                body.hasRemaining() ? body.readVarlong() : 0,
+                body.hasRemaining() ? body.readVarint() : 0);
     }
 
     public static Command.RecordOutcome readRecordOutcome(ByteReader body) {
@@ -214,6 +230,23 @@ public final class CommandCodec {
 
     public static Command.SetTableHidden readSetTableHidden(ByteReader reader) {
         return new Command.SetTableHidden(reader.readVarint(), reader.readBoolean(), reader.readVarlong());
+    }
+
+    public static void writeSetStream(ByteWriter writer, Command.SetStream command) {
+        writer.writeVarint(command.streamId())
+                .writeVarint(command.tableId())
+                .writeByte(command.view().ordinal())
+                .writeBoolean(command.isOpen())
+                .writeVarint(command.timestamp());
+    }
+
+    public static Command.SetStream readSetStream(ByteReader reader) {
+        return new Command.SetStream(
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readEnum(StreamView.values()),
+                reader.readBoolean(),
+                reader.readVarlong());
     }
 
     public static Command.Fence readFence(ByteReader body) {

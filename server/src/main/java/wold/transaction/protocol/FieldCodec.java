@@ -34,7 +34,7 @@ public final class FieldCodec {
     }
 
     /** A transaction has about 40 positions, so one that fits is a single word, and any other follows a word of ones. */
-    static void writePosition(ByteWriter writer, Position position) {
+    public static void writePosition(ByteWriter writer, Position position) {
         if ((position.shard() >>> SHARD_BITS | position.term() >>> TERM_BITS | position.index() >>> INDEX_BITS) == 0) {
             writer.writeLong(((long) position.shard() << TERM_BITS | position.term()) << INDEX_BITS | position.index());
         } else {
@@ -45,7 +45,7 @@ public final class FieldCodec {
         }
     }
 
-    static Position readPosition(ByteReader reader) {
+    public static Position readPosition(ByteReader reader) {
         long word = reader.readLong();
         boolean isPacked = word >= 0;
         // One allocation site, which the compiler can remove.

@@ -13,12 +13,25 @@ import wold.runtime.ShardStore;
  * The evaluated effect of an operation: a check unless {@code isWrite}, and a delete if {@code value} is null.
  *
  * @param writeUnits its capacity units if its transaction reports them, and otherwise 1
+ * @param capture null unless the change has a stream record
  */
-public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value, int writeUnits) {
+public record ItemChange(
+        byte[] key,
+        boolean isWrite,
+        byte @Nullable [] value,
+        int writeUnits,
+        @Nullable Capture capture) {
     public static final byte[] NO_CHANGES = new byte[0];
 
+    /** Above the units, in the varint that holds them. */
+    private static final int CAPTURE_FLAG = 1 << 20;
+
     public ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value) {
-        this(key, isWrite, value, 1);
+        this(key, isWrite, value, 1, null);
+    }
+
+    public ItemChange withWriteUnits(int newWriteUnits) {
+        return new ItemChange(key, isWrite, value, newWriteUnits, capture);
     }
 
     /** Returns the units of each change, or none if all have 1. */
@@ -36,8 +49,11 @@ public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value, i
 
     public void writeTo(ByteWriter writer) {
         writer.writeBytes(key)
-                .writeVarint((writeUnits - 1) << 1 | (isWrite ? 1 : 0))
+                .writeVarint((writeUnits - 1) << 1 | (isWrite ? 1 : 0) | (capture == null ? 0 : CAPTURE_FLAG))
                 .writeNullableBytes(value);
+        if (capture != null) {
+            capture.writeTo(writer);
+        }
     }
 
     public static List<ItemChange> decodeAll(ByteReader reader) {
@@ -45,21 +61,31 @@ public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value, i
         while (reader.hasRemaining()) {
             byte[] key = reader.readBytes();
             int unitsAndFlag = reader.readVarint();
-            changes.add(
-                    new ItemChange(key, (unitsAndFlag & 1) != 0, reader.readNullableBytes(), (unitsAndFlag >>> 1) + 1));
+            changes.add(new ItemChange(
+                    key,
+                    (unitsAndFlag & 1) != 0,
+                    reader.readNullableBytes(),
+                    ((unitsAndFlag & ~CAPTURE_FLAG) >>> 1) + 1,
+                    (unitsAndFlag & CAPTURE_FLAG) == 0 ? null : Capture.readFrom(reader)));
         }
         return changes;
     }
 
-    /** Copies the writes straight from their encoding into {@code store}. */
-    public static void installAll(ByteReader reader, ShardStore store, IntHashSet droppedTableIds) {
+    /** Copies the writes straight from their encoding into {@code store}. Returns whether any has a capture. */
+    public static boolean installAll(ByteReader reader, ShardStore store, IntHashSet droppedTableIds) {
         byte[] encoded = reader.getArray();
+        boolean hasCapture = false;
         while (reader.hasRemaining()) {
             int keyLength = reader.readVarint();
             int keyOffset = reader.skip(keyLength);
-            boolean isWrite = (reader.readVarint() & 1) != 0;
+            int unitsAndFlag = reader.readVarint();
+            boolean isWrite = (unitsAndFlag & 1) != 0;
             int valueLength = reader.readVarint() - 1;
             int valueOffset = reader.skip(Math.max(0, valueLength));
+            if ((unitsAndFlag & CAPTURE_FLAG) != 0) {
+                hasCapture = true;
+                Capture.skipCapture(reader);
+            }
             if (!isWrite) {
                 store.recordLeaderRead(encoded, keyOffset, keyLength);
             } else if (droppedTableIds.isEmpty()
@@ -67,5 +93,6 @@ public record ItemChange(byte[] key, boolean isWrite, byte @Nullable [] value, i
                 store.put(encoded, keyOffset, keyLength, valueOffset, valueLength);
             }
         }
+        return hasCapture;
     }
 }

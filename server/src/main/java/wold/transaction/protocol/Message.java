@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The messages of the commit protocol. In votes, an empty list of reasons means yes. An {@code epoch} names the open
  * snapshot that excludes the vote or its attempt, and is 0 if there is none. {@code writeUnits} are as in {@link Result.Committed}.
  * A participant's {@code timestamp} is that of its vote, and a coordinator's is the highest among the votes that it holds.
+ * Likewise, {@code recordCount} is the number of stream records of that vote, or their sum.
  */
 public sealed interface Message {
     /** Needs a serving leader; any other replica holds it during an election, or redirects the sender. */
@@ -118,15 +119,21 @@ public sealed interface Message {
      *
      * @param requestPosition the {@code tailPosition} of the receiver's DelegationRequest
      */
-    record Delegation(Position requestPosition, int epoch, long timestamp) {}
+    record Delegation(Position requestPosition, int epoch, long timestamp, int recordCount) {}
 
     /** Commit of exactly {@code voteId}, or Release if that is null; with {@code drop}, Finalize. */
     record Resolve(
-            Position attempt, long senderTerm, @Nullable Position voteId, boolean drop, int epoch, long timestamp)
+            Position attempt,
+            long senderTerm,
+            @Nullable Position voteId,
+            boolean drop,
+            int epoch,
+            long timestamp,
+            int recordCount)
             implements CoordinatorMessage {}
 
     /** Commit of exactly {@code voteId} once that is durable, as Begin and all other votes are. No other vote changes. */
-    record ConditionalCommit(Position attempt, Position voteId, int epoch, long timestamp)
+    record ConditionalCommit(Position attempt, Position voteId, int epoch, long timestamp, int recordCount)
             implements CoordinatorMessage {
         @Override
         public long senderTerm() {
@@ -146,7 +153,8 @@ public sealed interface Message {
             int slotDelayMillis,
             boolean hasHotItem,
             int epoch,
-            long timestamp)
+            long timestamp,
+            int recordCount)
             implements ParticipantMessage {
         @Override
         public int participantShard() {
@@ -186,7 +194,8 @@ public sealed interface Message {
             List<Integer> writeUnits,
             boolean released,
             int epoch,
-            long timestamp)
+            long timestamp,
+            int recordCount)
             implements ParticipantMessage {}
 
     record OrphanQuery(Position attempt, Position voteId) implements ParticipantMessage {

@@ -137,7 +137,7 @@ public final class MessageCodec {
             case Message.ConditionalCommit commit -> {
                 ByteWriter writer = beginMessage(nodeId, address, Type.CONDITIONAL_COMMIT, commit.attempt());
                 writePosition(writer, commit.voteId());
-                writer.writeVarint(commit.epoch()).writeLong(commit.timestamp());
+                writer.writeVarint(commit.epoch()).writeLong(commit.timestamp()).writeVarint(commit.recordCount());
             }
             case Message.Query query ->
                 beginMessage(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
@@ -152,7 +152,8 @@ public final class MessageCodec {
                 FieldCodec.writeIntegers(writer, answer.writeUnits());
                 writer.writeBoolean(answer.released())
                         .writeVarint(answer.epoch())
-                        .writeLong(answer.timestamp());
+                        .writeLong(answer.timestamp())
+                        .writeVarint(answer.recordCount());
             }
             case Message.OrphanQuery query ->
                 writePosition(beginMessage(nodeId, address, Type.ORPHAN_QUERY, query.attempt()), query.voteId());
@@ -195,7 +196,9 @@ public final class MessageCodec {
                 .writeVarint(prepare.allowedBytes());
         if (delegation != null) {
             writePosition(writer, delegation.requestPosition());
-            writer.writeVarint(delegation.epoch()).writeLong(delegation.timestamp());
+            writer.writeVarint(delegation.epoch())
+                    .writeLong(delegation.timestamp())
+                    .writeVarint(delegation.recordCount());
         }
     }
 
@@ -205,12 +208,16 @@ public final class MessageCodec {
         FieldCodec.writeIntegers(writer, report.writeUnits());
         writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0))
                 .writeVarint(report.epoch())
-                .writeLong(report.timestamp());
+                .writeLong(report.timestamp())
+                .writeVarint(report.recordCount());
     }
 
     private static void writeResolve(ByteWriter writer, Message.Resolve resolve) {
         writeNullablePosition(writer.writeVarint(resolve.senderTerm()), resolve.voteId());
-        writer.writeBoolean(resolve.drop()).writeVarint(resolve.epoch()).writeLong(resolve.timestamp());
+        writer.writeBoolean(resolve.drop())
+                .writeVarint(resolve.epoch())
+                .writeLong(resolve.timestamp())
+                .writeVarint(resolve.recordCount());
     }
 
     private static void writeOutcomeQuery(ByteWriter writer, Message.OutcomeQuery query) {
@@ -262,7 +269,11 @@ public final class MessageCodec {
             case SIZE_REPORT -> new Message.SizeReport(readPosition(reader), reader.readVarint(), reader.readVarint());
             case CONDITIONAL_COMMIT ->
                 new Message.ConditionalCommit(
-                        readPosition(reader), readPosition(reader), reader.readVarint(), reader.readLong());
+                        readPosition(reader),
+                        readPosition(reader),
+                        reader.readVarint(),
+                        reader.readLong(),
+                        reader.readVarint());
             case RESOLVE ->
                 new Message.Resolve(
                         readPosition(reader),
@@ -270,7 +281,8 @@ public final class MessageCodec {
                         readNullablePosition(reader),
                         reader.readBoolean(),
                         reader.readVarint(),
-                        reader.readLong());
+                        reader.readLong(),
+                        reader.readVarint());
             case QUERY -> new Message.Query(readPosition(reader), reader.readVarlong());
             case VOTE_REPORT -> readVoteReport(reader);
             case FINALIZE_ACKNOWLEDGEMENT ->
@@ -285,7 +297,8 @@ public final class MessageCodec {
                         FieldCodec.readIntegers(reader),
                         reader.readBoolean(),
                         reader.readVarint(),
-                        reader.readLong());
+                        reader.readLong(),
+                        reader.readVarint());
             case ORPHAN_QUERY -> new Message.OrphanQuery(readPosition(reader), readPosition(reader));
             case ORPHAN_RELEASE -> new Message.OrphanRelease(readPosition(reader), readPosition(reader));
             case OUTCOME_QUERY -> readOutcomeQuery(reader);
@@ -320,7 +333,8 @@ public final class MessageCodec {
                 delayAndFlag >>> 1,
                 (delayAndFlag & 1) != 0,
                 reader.readVarint(),
-                reader.readLong());
+                reader.readLong(),
+                reader.readVarint());
     }
 
     private ByteWriter beginMessage(int nodeId, int address, Type type) {
@@ -352,6 +366,7 @@ public final class MessageCodec {
                 reader.readVarint(),
                 (flags & DELEGATION_FLAG) == 0
                         ? null
-                        : new Message.Delegation(readPosition(reader), reader.readVarint(), reader.readLong()));
+                        : new Message.Delegation(
+                                readPosition(reader), reader.readVarint(), reader.readLong(), reader.readVarint()));
     }
 }

@@ -100,8 +100,8 @@ public abstract class LeaderLog {
     }
 
     /** Starts a yes vote. The caller writes its changes, and then calls {@link #endVote}. */
-    public ByteWriter beginYesVote(Position attempt, long timestamp) {
-        return CommandCodec.writeVoteHeader(replica.beginEntry(), attempt, List.of(), timestamp);
+    public ByteWriter beginYesVote(Position attempt, long timestamp, int recordCount) {
+        return CommandCodec.writeVoteHeader(replica.beginEntry(), attempt, List.of(), timestamp, recordCount);
     }
 
     public long endVote() {

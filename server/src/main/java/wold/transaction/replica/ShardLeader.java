@@ -14,6 +14,7 @@ import wold.ledger.TokenLedger;
 import wold.raft.Replica;
 import wold.runtime.Invariants;
 import wold.runtime.ShardStore;
+import wold.transaction.changelog.StreamStates;
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.CollectedReads;
@@ -67,6 +68,7 @@ public final class ShardLeader extends LeaderLog {
     private final IntHashSet droppedTableIds = new IntHashSet();
 
     private final HiddenTables hiddenTables = new HiddenTables();
+    private final StreamStates streams = new StreamStates();
     private final Consumer<ShardLeader> scheduleSweep;
     // Copies of the bounds of range, which save a cache miss for each message.
     private final long startHash;
@@ -74,6 +76,7 @@ public final class ShardLeader extends LeaderLog {
     private long minMapVersion;
     private long highestFenceTerm;
     private int highestDroppedTableId;
+    private boolean hasOpenStream;
 
     public ShardLeader(Replica replica, LoopServices services, ShardState state, Consumer<ShardLeader> scheduleSweep) {
         super(replica, services, state.getLedger().getClockMillis());
@@ -94,6 +97,7 @@ public final class ShardLeader extends LeaderLog {
         minMapVersion = state.getMinMapVersion();
         state.getDroppedTableIds().forEachInt(this::dropTable);
         state.getHiddenTables().listCommands().forEach(this::setTableHidden);
+        state.getStreams().getStates().listStates().forEach(this::setStream);
     }
 
     public long prefetchFields() {
@@ -206,6 +210,18 @@ public final class ShardLeader extends LeaderLog {
                 droppedTableIds.remove(tableId);
             }
         }
+    }
+
+    /** Returns the stream's state in the tail. */
+    public Command.SetStream setStream(Command.SetStream command) {
+        Command.SetStream streamState = streams.applyCommand(command);
+        hasOpenStream = streams.hasOpenStream();
+        return streamState;
+    }
+
+    /** Returns the open stream of the item's table. */
+    public Command.@Nullable SetStream findOpenStream(byte[] key) {
+        return hasOpenStream ? streams.findOpenState(KeyLayout.getTableId(key)) : null;
     }
 
     public void dropTable(int tableId) {

@@ -15,6 +15,8 @@ import wold.ledger.TokenLedger;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
+import wold.transaction.changelog.AppliedStreams;
+import wold.transaction.changelog.ChangeRecord;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
@@ -43,12 +45,14 @@ public final class ShardState {
     /** A vote that has not been dropped. It has no changes once it is resolved. */
     public record StoredVote(long term, long index, Command.Vote vote, Resolution resolution) {}
 
+    private final int shard;
     private final ShardStore store;
     private final TokenLedger ledger;
     private final AppliedSnapshot snapshot;
     private final @Nullable CommitListener listener;
     private final AppliedTimestamps timestamps = new AppliedTimestamps();
     private final AppliedRange range;
+    private final AppliedStreams streams;
     private final RetainedEntries entries = new RetainedEntries();
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
@@ -64,12 +68,14 @@ public final class ShardState {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    public ShardState(ShardStore store, TokenLedger ledger, @Nullable CommitListener listener) {
+    public ShardState(int shard, ShardStore store, TokenLedger ledger, @Nullable CommitListener listener) {
+        this.shard = shard;
         this.listener = listener;
         this.store = store;
         this.ledger = ledger;
         snapshot = new AppliedSnapshot(store);
         range = new AppliedRange(store);
+        streams = new AppliedStreams(store, this::computeResolvedTimestamp);
     }
 
     public ShardStore getStore() {
@@ -87,6 +93,10 @@ public final class ShardState {
     /** Returns null until the entry of the first leader with data format 4 is applied. */
     public @Nullable HashRange getRange() {
         return range.getRange();
+    }
+
+    public AppliedStreams getStreams() {
+        return streams;
     }
 
     public AppliedTimestamps getTimestamps() {
@@ -215,12 +225,12 @@ public final class ShardState {
                     dropVote(voteIndex);
                 }
             }
-            case WRITE -> installChanges(term, index, null, CommandCodec.readLeadingTimestamp(command), command);
+            case WRITE -> installChanges(term, index, null, CommandCodec.readLeadingTimestamp(command), 1, command);
             case RECORD_OUTCOME -> {
                 Command.RecordOutcome entry = CommandCodec.readRecordOutcome(command);
                 ledger.advanceClock(entry.clockMillis());
                 ledger.addRecord(entry.token(), entry.payload(), entry.outcome(), entry.origin());
-                installChanges(term, index, null, entry.timestamp(), new ByteReader(entry.changes()));
+                installChanges(term, index, null, entry.timestamp(), 1, new ByteReader(entry.changes()));
             }
             case FENCE -> {
                 Command.Fence fence = CommandCodec.readFence(command);
@@ -238,6 +248,11 @@ public final class ShardState {
             case ADVANCE_TIMESTAMP -> timestamps.applyClockEntry(CommandCodec.readAdvanceTimestamp(command));
             case DROP_TABLE -> dropTable(command.readVarint());
             case FENCE_MAP -> minMapVersion = Math.max(minMapVersion, command.readVarlong());
+            case SET_STREAM -> {
+                Command.SetStream stream = CommandCodec.readSetStream(command);
+                streams.getStates().applyCommand(stream);
+                timestamps.advanceTo(stream.timestamp());
+            }
             case SET_RANGE -> range.applyRange(command);
             case SET_SNAPSHOT -> snapshot.applyState(command);
         }
@@ -246,6 +261,7 @@ public final class ShardState {
     public void endBatch() {
         entries.endBatch();
         ledger.indexNewRecords();
+        streams.finishRows();
         if (listener != null) {
             listener.onResolved(computeResolvedTimestamp());
         }
@@ -265,6 +281,7 @@ public final class ShardState {
         writer.writeVarint(minMapVersion);
         timestamps.writeState(writer);
         FieldCodec.writeList(writer, hiddenTables.listCommands(), CommandCodec::writeSetTableHidden);
+        streams.writeState(writer);
         store.put(STATE_KEY, writer.toByteArray());
     }
 
@@ -318,6 +335,7 @@ public final class ShardState {
         if (version >= FIRST_VERSION_WITH_TIMESTAMPS) {
             timestamps.readState(reader);
             FieldCodec.readList(reader, CommandCodec::readSetTableHidden).forEach(hiddenTables::applyCommand);
+            streams.readState(reader);
         }
         ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
     }
@@ -351,10 +369,12 @@ public final class ShardState {
             boolean isInstalled = resolve.resolution() == Resolution.INSTALLED;
             ByteReader changes = entries.openBody();
             Position attempt = CommandCodec.readVoteAttempt(changes);
-            long timestamp = CommandCodec.readLeadingTimestamp(changes) + resolve.timestampDelta();
+            long voteTimestamp = CommandCodec.readLeadingTimestamp(changes);
+            CommandCodec.readRecordCount(changes, voteTimestamp);
+            long timestamp = voteTimestamp + resolve.timestampDelta();
             entries.updateEntry(isInstalled ? INSTALLED_VOTE : RELEASED_VOTE, changes.getRemaining());
             if (isInstalled) {
-                installChanges(term, index, attempt, timestamp, changes);
+                installChanges(term, index, attempt, timestamp, resolve.recordCount(), changes);
             }
         }
         if (resolve.drop()) {
@@ -362,15 +382,25 @@ public final class ShardState {
         }
     }
 
-    private void installChanges(long term, long index, @Nullable Position attempt, long timestamp, ByteReader changes) {
+    private void installChanges(
+            long term, long index, @Nullable Position attempt, long timestamp, int recordCount, ByteReader changes) {
         timestamps.advanceTo(timestamp);
-        if (listener != null && changes.hasRemaining()) {
-            ByteReader copy = new ByteReader(changes.getArray())
-                    .wrap(changes.getArray(), changes.getPosition(), changes.getRemaining());
-            listener.onCommit(new CommitListener.Commit(
-                    term, index, attempt, timestamp, timestamps.getWallMillis(timestamp), ItemChange.decodeAll(copy)));
+        int offset = changes.getPosition();
+        int length = changes.getRemaining();
+        boolean hasCapture = ItemChange.installAll(changes, store, droppedTableIds);
+        if (!hasCapture && (listener == null || length == 0)) {
+            return;
         }
-        ItemChange.installAll(changes, store, droppedTableIds);
+        List<ItemChange> decoded = ItemChange.decodeAll(changes.wrap(changes.getArray(), offset, length));
+        long wallMillis = timestamps.getWallMillis(timestamp);
+        Position id = attempt == null ? new Position(shard, term, index) : attempt;
+        streams.appendRecords(
+                new ChangeRecord.Origin(id, timestamp, wallMillis, recordCount),
+                decoded,
+                timestamps.getLastTimestamp());
+        if (listener != null) {
+            listener.onCommit(new CommitListener.Commit(term, index, attempt, timestamp, wallMillis, decoded));
+        }
     }
 
     private void dropVote(long voteIndex) {

@@ -13,6 +13,7 @@ import wold.codec.DecodingException;
 import wold.item.Digest;
 import wold.item.HashRange;
 import wold.item.RestorePoint;
+import wold.item.StreamView;
 import wold.ledger.RecordOrigin;
 import wold.load.Refusal;
 import wold.runtime.KeyRange;
@@ -105,17 +106,17 @@ class CodecTest {
                     -7,
                     Message.Prepare.Kind.LATER,
                     9_000,
-                    new Message.Delegation(VOTE, 3, 1L << 53)),
+                    new Message.Delegation(VOTE, 3, 1L << 53, 2)),
             new Message.DelegationRequest(ATTEMPT, VOTE, 17),
             new Message.SpaceRefusal(ATTEMPT, 3),
             new Message.RangeRefusal(ATTEMPT, 3),
             new Message.SizeReport(ATTEMPT, 3, 9_000),
-            new Message.ConditionalCommit(ATTEMPT, VOTE, 3, 1L << 54),
-            new Message.Resolve(ATTEMPT, 6, null, true, 4, 1L << 55),
+            new Message.ConditionalCommit(ATTEMPT, VOTE, 3, 1L << 54, 54),
+            new Message.Resolve(ATTEMPT, 6, null, true, 4, 1L << 55, 55),
             new Message.Query(ATTEMPT, 6),
-            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, List.of(1, 400), 44, true, 5, 1L << 56),
+            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, List.of(1, 400), 44, true, 5, 1L << 56, 56),
             new Message.FinalizeAcknowledgement(ATTEMPT, 7),
-            new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, List.of(2), true, 300, 1L << 57),
+            new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, List.of(2), true, 300, 1L << 57, 57),
             new Message.OrphanQuery(ATTEMPT, VOTE),
             new Message.OrphanRelease(ATTEMPT, VOTE),
             new Message.OutcomeQuery(ATTEMPT, VOTE, 5, 1L << 33),
@@ -175,13 +176,14 @@ class CodecTest {
         List<Command> commands = List.of(
                 new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}, new long[0], RecordOrigin.UNKNOWN),
                 new Command.Begin(TOKEN, PAYLOAD, new int[] {1, 2}, new long[] {0, 1L << 35}, CONTEXT.createOrigin(4)),
-                new Command.Decision(4, 5, VALUE, KEY, 0, 0),
-                new Command.Decision(4, 5, VALUE, KEY, 7, 1L << 53),
+                new Command.Decision(4, 5, VALUE, KEY, 0, 0, 0),
+                new Command.Decision(4, 5, VALUE, KEY, 7, 1L << 53, 100),
                 new Command.End(new long[] {4, 300}),
                 new Command.DropVotes(new long[] {1L << 40}),
-                new Command.Vote(ATTEMPT, REASONS, 0, new byte[0]),
-                new Command.Vote(ATTEMPT, List.of(), 1L << 53, VALUE),
-                new Command.Resolve(9, Command.Resolution.RELEASED, true, 300),
+                new Command.Vote(ATTEMPT, REASONS, 0, 0, new byte[0]),
+                new Command.Vote(ATTEMPT, List.of(), 1L << 53, 2, VALUE),
+                new Command.Resolve(9, Command.Resolution.RELEASED, true, 300, 2),
+                new Command.SetStream(9, 8, StreamView.OLD_IMAGE, true, 1L << 53),
                 new Command.Write(1L << 53, VALUE),
                 new Command.AdvanceTimestamp(1L << 53, 1L << 41),
                 new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY, CONTEXT.createOrigin(4), 1L << 53),
@@ -206,6 +208,7 @@ class CodecTest {
 
     private static Command readCommand(ByteReader reader) {
         return switch (CommandCodec.readType(reader)) {
+            case SET_STREAM -> CommandCodec.readSetStream(reader);
             case BEGIN -> CommandCodec.readBegin(reader);
             case DECISION -> CommandCodec.readDecision(reader);
             case END -> new Command.End(CommandCodec.readIndexes(reader));

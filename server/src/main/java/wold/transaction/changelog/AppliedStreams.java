@@ -1,0 +1,147 @@
+package wold.transaction.changelog;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.runtime.SeriesKeys;
+import wold.runtime.ShardStore;
+import wold.transaction.protocol.Capture;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.FieldCodec;
+import wold.transaction.protocol.ItemChange;
+
+/**
+ * The streams of one replica. Each is a {@link SeriesKeys series} of rows, whose key is the position of the row's last record. A
+ * value has a timestamp that the commits of all later rows exceed, the position of the preceding record, and the records. Replicas
+ * have the same records, but divide them into rows differently.
+ */
+public final class AppliedStreams {
+    /** A row ends with the record that reaches this size. */
+    private static final int TARGET_ROW_BYTES = 32 << 10;
+
+    private static final class Series {
+        final int streamId;
+        RecordPosition lastPosition = RecordPosition.START;
+        int lastRowBytes;
+
+        /** The unfinished row. */
+        @Nullable
+        ByteWriter row;
+
+        Series(int streamId) {
+            this.streamId = streamId;
+        }
+    }
+
+    private final ShardStore store;
+    private final LongSupplier computeResolvedTimestamp;
+    private final StreamStates states = new StreamStates();
+    private final Int2ObjectHashMap<Series> seriesByStreamId = new Int2ObjectHashMap<>();
+    private final List<Series> unfinishedSeries = new ArrayList<>();
+
+    /** The shard's resolved timestamp at some earlier time between two commits. */
+    private long resolvedTimestamp;
+
+    public AppliedStreams(ShardStore store, LongSupplier computeResolvedTimestamp) {
+        this.store = store;
+        this.computeResolvedTimestamp = computeResolvedTimestamp;
+    }
+
+    public StreamStates getStates() {
+        return states;
+    }
+
+    /** Returns the position of the stream's last record, which may have expired. */
+    public RecordPosition getLastPosition(int streamId) {
+        Series series = seriesByStreamId.get(streamId);
+        return series == null ? RecordPosition.START : series.lastPosition;
+    }
+
+    /** Appends the records of one shard's part of a commit. {@code lastTimestamp} is the shard's highest. */
+    public void appendRecords(ChangeRecord.Origin origin, List<ItemChange> changes, long lastTimestamp) {
+        boolean hasFinishedRow = false;
+        for (ItemChange change : changes) {
+            Capture capture = change.capture();
+            if (capture == null) {
+                continue;
+            }
+            Series series = seriesByStreamId.computeIfAbsent(capture.streamId(), Series::new);
+            ByteWriter row = series.row != null ? series.row : startRow(series);
+            var position = new RecordPosition(lastTimestamp, series.lastPosition.ordinal() + 1);
+            new ChangeRecord(
+                            position,
+                            origin,
+                            getKind(change, capture),
+                            change.key(),
+                            capture.oldImage(),
+                            capture.hasNewImage() ? change.value() : null)
+                    .writeTo(row, series.lastPosition);
+            series.lastPosition = position;
+            if (row.getLength() >= TARGET_ROW_BYTES) {
+                finishRow(series);
+                hasFinishedRow = true;
+            }
+        }
+        if (hasFinishedRow) {
+            resolvedTimestamp = computeResolvedTimestamp.getAsLong();
+        }
+    }
+
+    /** Puts all appended records into the store. */
+    public void finishRows() {
+        if (!unfinishedSeries.isEmpty()) {
+            resolvedTimestamp = computeResolvedTimestamp.getAsLong();
+            unfinishedSeries.forEach(this::finishRow);
+            unfinishedSeries.clear();
+        }
+    }
+
+    public void writeState(ByteWriter writer) {
+        finishRows();
+        FieldCodec.writeList(writer, states.listStates(), (target, state) -> {
+            CommandCodec.writeSetStream(target, state);
+            getLastPosition(state.streamId()).writeTo(target);
+        });
+    }
+
+    public void readState(ByteReader reader) {
+        for (int count = reader.readCount(); count > 0; count--) {
+            int streamId =
+                    states.applyCommand(CommandCodec.readSetStream(reader)).streamId();
+            seriesByStreamId.computeIfAbsent(streamId, Series::new).lastPosition = RecordPosition.readFrom(reader);
+        }
+    }
+
+    private ByteWriter startRow(Series series) {
+        var row = new ByteWriter(Math.min(series.lastRowBytes, TARGET_ROW_BYTES) * 9 / 8);
+        series.row = series.lastPosition.writeTo(row.writeLong(0));
+        unfinishedSeries.add(series);
+        return row;
+    }
+
+    private void finishRow(Series series) {
+        ByteWriter row = series.row;
+        if (row != null) {
+            ByteBuffer.wrap(row.getArray()).putLong(resolvedTimestamp);
+            store.appendSeriesRow(
+                    SeriesKeys.createKey(
+                            series.streamId, series.lastPosition.timestamp(), series.lastPosition.ordinal()),
+                    row.getArray(),
+                    row.getLength());
+            series.lastRowBytes = row.getLength();
+            series.row = null;
+        }
+    }
+
+    private static ChangeRecord.Kind getKind(ItemChange change, Capture capture) {
+        if (change.value() == null) {
+            return capture.isExpiry() ? ChangeRecord.Kind.EXPIRE : ChangeRecord.Kind.REMOVE;
+        }
+        return capture.isInsert() ? ChangeRecord.Kind.INSERT : ChangeRecord.Kind.MODIFY;
+    }
+}
