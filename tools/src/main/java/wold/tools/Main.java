@@ -14,6 +14,7 @@ import wold.tools.command.CertificateCommand;
 import wold.tools.command.ClusterCommand;
 import wold.tools.command.DemoCommand;
 import wold.tools.command.DeployCommand;
+import wold.tools.command.DevCommand;
 import wold.tools.command.KeyCommand;
 import wold.tools.command.RollbackCommand;
 import wold.tools.command.ServerCommand;
@@ -41,6 +42,7 @@ import wold.tools.encryption.PurgeCommand;
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
+            DevCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
             DeployCommand.class,

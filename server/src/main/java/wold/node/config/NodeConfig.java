@@ -102,6 +102,23 @@ public record NodeConfig(
                 tls == null ? List.of(recoveryCaFile) : List.of(tls.caFile(), recoveryCaFile));
     }
 
+    public NodeConfig withResources(Resources newResources) {
+        return new NodeConfig(
+                cluster,
+                identity,
+                peerListenAddress,
+                clientListenAddress,
+                dataDirectory,
+                markerDirectory,
+                witnessDirectory,
+                masterKeySource,
+                newResources,
+                loopPeriodMicros,
+                warmUp,
+                tls,
+                recoveryCaFiles);
+    }
+
     public List<String> createJvmOptions() {
         return Stream.concat(resources.createJvmOptions().stream(), warmUp ? WarmUp.JVM_OPTIONS.stream() : Stream.of())
                 .toList();

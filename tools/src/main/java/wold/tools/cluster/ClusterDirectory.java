@@ -32,7 +32,7 @@ public final class ClusterDirectory {
             "The data shards are founded. `wold cluster found` deletes this file.\n";
     private static final String RECOVERY_PENDING_FILE = "recovery-pending";
     private static final String GENERATION_FILE = "recovery-generation";
-    private static final String REGION = "us-east-1";
+    static final String REGION = "us-east-1";
     private static final int MAX_SEED_COUNT = 9;
 
     private final Path path;

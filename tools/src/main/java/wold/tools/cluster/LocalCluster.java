@@ -21,8 +21,8 @@ import wold.routing.Member;
  * subdirectory with {@code node.toml}, {@code node.log} and {@code data}. Any thread may call it.
  */
 public final class LocalCluster implements AutoCloseable {
-    private static final List<String> SITES = List.of("a", "b", "c");
-    private static final String HOST = "127.0.0.1";
+    static final List<String> SITES = List.of("a", "b", "c");
+    static final String HOST = "127.0.0.1";
     private static final String ISOLATION_FILE = "isolated";
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
     private static final int LOG_TAIL_LINES = 15;
