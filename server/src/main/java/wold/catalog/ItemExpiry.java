@@ -203,7 +203,8 @@ public final class ItemExpiry {
                 WriteAction action = createAction(scan, item, schema.extractKeyAttributes(row.value()), time);
                 if (action != null) {
                     writes.add(new ExpiryWrite(
-                            new Operation(row.key(), compiler.compileWrite(schema, action)), action.isDelete()));
+                            Operation.bind(schema, row.key(), compiler.compileWrite(schema, action)),
+                            action.isDelete()));
                 }
             }
         }

@@ -3,9 +3,11 @@ package wold.expression;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WriteAction.Kind;
+import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
+import wold.item.KeySpace;
 import wold.item.ValidationException;
 import wold.item.Value;
 
@@ -75,7 +77,7 @@ public final class ExpressionCompiler {
         getReadTemplate(read).bindValues(read.values());
     }
 
-    public ReadPlan compileRead(KeySchema schema, ReadExpressions read) {
+    public ReadPlan compileRead(KeySpace schema, ReadExpressions read) {
         Template template = getReadTemplate(read);
         Value[] values = template.bindValues(read.values());
         Value keyAttribute = findKeyAttribute(schema, template);
@@ -83,12 +85,27 @@ public final class ExpressionCompiler {
             throw new ValidationException("Filter Expression can only contain non-primary key attributes: "
                     + "Primary key attribute: " + keyAttribute.getString());
         }
+        if (schema instanceof IndexSchema index) {
+            requireProjectedFilter(index, template);
+        }
         KeyCondition keyCondition = template.getKeyCondition();
         return new ReadPlan(
                 keyCondition == null ? null : keyCondition.createRange(schema, values),
                 read.filter() == null ? null : template.createProgram(0, 1, values, NO_ATTRIBUTES),
                 template.getProjectionProgram(),
+                template.getProjectedAttributes(),
                 Template.Source.getLength(read.filter()) + Template.Source.getLength(read.projection()));
+    }
+
+    /** As in DynamoDB, only a Query is refused. The filter of a Scan sees whichever attributes were read. */
+    private static void requireProjectedFilter(IndexSchema index, Template template) {
+        for (Value name : template.getNonKeyAttributes()) {
+            if (!index.projectsAttribute(name)) {
+                throw ValidationException.createForParameter(
+                        "Secondary index %s does not project one or more filter attributes: [%s]"
+                                .formatted(index.getDefinition().name(), name.getString()));
+            }
+        }
     }
 
     int getCacheWeight() {
@@ -141,7 +158,7 @@ public final class ExpressionCompiler {
         return names == null ? null : Value.wrap(names);
     }
 
-    private static @Nullable Value findKeyAttribute(KeySchema schema, Template template) {
+    private static @Nullable Value findKeyAttribute(KeySpace schema, Template template) {
         for (Value name : template.getNonKeyAttributes()) {
             if (schema.isKeyAttribute(name)) {
                 return name;

@@ -5,12 +5,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.expression.SyntaxNode.Call;
 import wold.item.KeySchema;
+import wold.item.KeySpace;
 import wold.item.ValidationException;
 import wold.item.Value;
 import wold.runtime.KeyRange;
 
-/** A KeyConditionExpression: an equality on the partition key, and at most one comparison on the sort key. */
+/** A KeyConditionExpression: an equality on each partition key and on the leading sort keys, of which the last may have another comparison. */
 final class KeyCondition {
+    private static final String UNSUPPORTED = "Query key condition not supported";
+
     /** A comparison with the attribute on its left. The indexes differ only for BETWEEN. */
     private record Term(Value name, Opcode opcode, int firstValueIndex, int lastValueIndex) {}
 
@@ -68,29 +71,52 @@ final class KeyCondition {
         };
     }
 
-    KeyRange createRange(KeySchema schema, Value[] values) {
-        Term partitionTerm = requireTerm(schema.getPartitionKey(), values);
-        KeySchema.Attribute sortKey = schema.getSortKey();
-        if (partitionTerm.opcode() != Opcode.EQUAL || (sortKey == null && terms.size() > 1)) {
-            throw new ValidationException("Query key condition not supported");
+    KeyRange createRange(KeySpace space, Value[] values) {
+        List<Value> equalValues = new ArrayList<>();
+        for (KeySchema.Attribute key : space.getPartitionKeys()) {
+            equalValues.add(requireEquality(key, values));
         }
-        Value partitionValue = values[partitionTerm.firstValueIndex()];
-        KeyRange partition = schema.createPartitionRange(partitionValue);
-        if (sortKey == null || terms.size() == 1) {
-            return partition;
+        int sortTermCount = terms.size() - equalValues.size();
+        if (sortTermCount > space.getSortKeys().size()) {
+            throw new ValidationException(UNSUPPORTED);
         }
-        Term sortTerm = requireTerm(sortKey, values);
-        Value firstValue = values[sortTerm.firstValueIndex()];
-        byte[] firstKey = schema.encodeKey(partitionValue, firstValue);
-        byte[] successor = KeyRange.getSuccessor(schema.encodeKey(partitionValue, values[sortTerm.lastValueIndex()]));
-        return switch (sortTerm.opcode()) {
-            case LESS -> new KeyRange(partition.start(), firstKey);
-            case LESS_OR_EQUAL -> new KeyRange(partition.start(), successor);
-            case GREATER -> new KeyRange(successor, partition.end());
-            case GREATER_OR_EQUAL -> new KeyRange(firstKey, partition.end());
-            case BEGINS_WITH -> schema.createPrefixRange(partitionValue, firstValue);
-            default -> new KeyRange(firstKey, successor);
+        if (sortTermCount == 0) {
+            return space.createEqualRange(equalValues);
+        }
+        for (KeySchema.Attribute key : space.getSortKeys().subList(0, sortTermCount - 1)) {
+            equalValues.add(requireEquality(key, values));
+        }
+        KeyRange all = space.createEqualRange(equalValues);
+        Term term = requireTerm(space.getSortKeys().get(sortTermCount - 1), values);
+        List<Value> firstValues = appendValue(equalValues, values[term.firstValueIndex()]);
+        KeyRange equal = space.createEqualRange(firstValues);
+        return switch (term.opcode()) {
+            case LESS -> new KeyRange(all.start(), equal.start());
+            case LESS_OR_EQUAL -> new KeyRange(all.start(), equal.end());
+            case GREATER -> new KeyRange(equal.end(), all.end());
+            case GREATER_OR_EQUAL -> new KeyRange(equal.start(), all.end());
+            case BEGINS_WITH -> space.createPrefixRange(firstValues);
+            case BETWEEN ->
+                new KeyRange(
+                        equal.start(),
+                        space.createEqualRange(appendValue(equalValues, values[term.lastValueIndex()]))
+                                .end());
+            default -> equal;
         };
+    }
+
+    private static List<Value> appendValue(List<Value> values, Value lastValue) {
+        List<Value> result = new ArrayList<>(values);
+        result.add(lastValue);
+        return result;
+    }
+
+    private Value requireEquality(KeySchema.Attribute attribute, Value[] values) {
+        Term term = requireTerm(attribute, values);
+        if (term.opcode() != Opcode.EQUAL) {
+            throw new ValidationException(UNSUPPORTED);
+        }
+        return values[term.firstValueIndex()];
     }
 
     private Term requireTerm(KeySchema.Attribute attribute, Value[] values) {

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import wold.item.IndexSchema;
+import wold.item.Value;
 import wold.runtime.KeyRange;
 
 /** The compiled expressions of one read. */
@@ -12,6 +14,7 @@ public final class ReadPlan {
     private final @Nullable KeyRange keyRange;
     private final byte @Nullable [] filterProgram;
     private final byte @Nullable [] projectionProgram;
+    private final @Nullable List<Value> projectedAttributes;
     /** The length of the filter and projection expressions, which is a cost in steps for every item. */
     private final int expressionLength;
 
@@ -22,11 +25,18 @@ public final class ReadPlan {
             @Nullable KeyRange keyRange,
             byte @Nullable [] filterProgram,
             byte @Nullable [] projectionProgram,
+            @Nullable List<Value> projectedAttributes,
             int expressionLength) {
         this.keyRange = keyRange;
         this.filterProgram = filterProgram;
         this.projectionProgram = projectionProgram;
+        this.projectedAttributes = projectedAttributes;
         this.expressionLength = expressionLength;
+    }
+
+    /** Returns whether the projection names an attribute that the entries of {@code index} lack. */
+    public boolean needsItems(IndexSchema index) {
+        return projectedAttributes != null && !projectedAttributes.stream().allMatch(index::projectsAttribute);
     }
 
     /** Returns the keys that satisfy the key condition, which the read must have. */

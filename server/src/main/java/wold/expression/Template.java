@@ -41,6 +41,7 @@ final class Template {
     private final @Nullable KeyCondition keyCondition;
     private final byte @Nullable [] projectionProgram;
     private final Value[] nonKeyAttributes;
+    private final @Nullable List<Value> projectedAttributes;
     private final ValueBinder binder;
     private final byte[] preamble;
     private final byte[] code;
@@ -69,7 +70,13 @@ final class Template {
             generator.writeUpdate(paths);
             attributes = List.copyOf(paths.getMembers().keySet());
         }
-        projectionProgram = source.projection() == null ? null : compileProjection(source.projection(), placeholders);
+        PathTree projection = source.projection() == null
+                ? null
+                : new Parser(ExpressionKind.PROJECTION, source.projection(), placeholders, Dialect.STANDARD)
+                        .parseProjection();
+        projectionProgram = projection == null ? null : compileProjection(projection);
+        projectedAttributes =
+                projection == null ? null : List.copyOf(projection.getMembers().keySet());
         nonKeyAttributes = attributes.toArray(Value[]::new);
         binder = placeholders.createBinder();
         preamble = generator.createPreamble(binder.getValueCount());
@@ -84,6 +91,12 @@ final class Template {
     /** Returns a program without values, whose update targets are the projected paths. */
     byte @Nullable [] getProjectionProgram() {
         return projectionProgram;
+    }
+
+    /** Returns the top-level attributes of the projected paths, or null without a projection. */
+    @Nullable
+    List<Value> getProjectedAttributes() {
+        return projectedAttributes;
     }
 
     /** Returns the attributes that must not be keys: the targets of an update, or those in the filter of a query. */
@@ -120,10 +133,9 @@ final class Template {
                 .getArray();
     }
 
-    private static byte[] compileProjection(String projection, Placeholders placeholders) {
+    private static byte[] compileProjection(PathTree projection) {
         CodeGenerator generator = new CodeGenerator();
-        generator.writeUpdate(
-                new Parser(ExpressionKind.PROJECTION, projection, placeholders, Dialect.STANDARD).parseProjection());
+        generator.writeUpdate(projection);
         return assembleProgram(0, 1, generator.createPreamble(0), new Value[0], new byte[0], generator.getCode());
     }
 }

@@ -1,6 +1,7 @@
 package wold.item;
 
 import java.nio.ByteBuffer;
+import wold.runtime.KeyRange;
 
 /**
  * The prefix of every item key: a four-byte table id, then a four-byte hash of the partition key's value, both
@@ -65,6 +66,16 @@ public final class KeyLayout {
         return ByteBuffer.allocate(PREFIX_BYTES)
                 .putLong(((long) keySpaceId << Integer.SIZE) + firstHash)
                 .array();
+    }
+
+    /** Returns a range that includes the items of all {@code entryKeys}, which are of one local index. */
+    public static KeyRange getItemKeys(KeyRange entryKeys) {
+        int tableId = getTableId(entryKeys.start());
+        long firstPrefix = (long) getKeySpaceId(entryKeys.start()) << Integer.SIZE;
+        long endHash = Math.min(getPrefix(entryKeys.end()) - firstPrefix + 1, 1L << Integer.SIZE);
+        return new KeyRange(
+                createHashBound(tableId, getPrefix(entryKeys.start()) - firstPrefix),
+                createHashBound(tableId, endHash));
     }
 
     public static boolean isMetadataPrefix(long prefix) {

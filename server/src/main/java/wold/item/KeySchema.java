@@ -2,8 +2,6 @@ package wold.item;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
@@ -14,9 +12,9 @@ import wold.runtime.KeyRange;
  * Validates and encodes the keys of one table. A key is the {@link KeyLayout} prefix, the partition key's payload after
  * its varint length, and the sort key's payload, so the keys of a partition are adjacent and in sort key order.
  */
-public final class KeySchema {
-    private static final int MAX_PARTITION_KEY_BYTES = 2048;
-    private static final int MAX_SORT_KEY_BYTES = 1024;
+public final class KeySchema implements KeySpace {
+    static final int MAX_PARTITION_KEY_BYTES = 2048;
+    static final int MAX_SORT_KEY_BYTES = 1024;
 
     /** Determines where stored items are, so it can never change. */
     private static final Hasher64 PARTITION_HASHER = Hashing.xxh3_64();
@@ -27,14 +25,22 @@ public final class KeySchema {
     private final TableDefinition table;
     private final Attribute partitionKey;
     private final @Nullable Attribute sortKey;
+    private final List<Attribute> rowKeys;
+    private final List<IndexSchema> indexes;
+    private final byte @Nullable [] encodedIndexes;
 
     public KeySchema(TableDefinition table) {
         this.table = table;
         this.partitionKey = createAttribute(table.partitionKey());
         this.sortKey = table.sortKey() == null ? null : createAttribute(table.sortKey());
+        rowKeys = sortKey == null ? List.of(partitionKey) : List.of(partitionKey, sortKey);
+        encodedIndexes = table.indexes().isEmpty() ? null : IndexCodec.encodeIndexes(table);
+        indexes = table.indexes().stream()
+                .map(index -> new IndexSchema(this, index))
+                .toList();
     }
 
-    private static Attribute createAttribute(TableDefinition.KeyAttribute attribute) {
+    static Attribute createAttribute(TableDefinition.KeyAttribute attribute) {
         return new Attribute(
                 Value.ofString(attribute.name()),
                 ValueType.valueOf(attribute.type().name()));
@@ -52,12 +58,50 @@ public final class KeySchema {
         return sortKey;
     }
 
+    public List<IndexSchema> getIndexes() {
+        return indexes;
+    }
+
+    /** Returns the input of {@link IndexCodec#decodeIndexes}, or null if the table has no index. */
+    public byte @Nullable [] getEncodedIndexes() {
+        return encodedIndexes;
+    }
+
+    public IndexSchema resolveIndex(String indexName) {
+        return indexes.stream()
+                .filter(index -> index.getDefinition().name().equals(indexName))
+                .findFirst()
+                .orElseThrow(
+                        () -> new ValidationException("The table does not have the specified index: " + indexName));
+    }
+
+    @Override
+    public int getKeySpaceId() {
+        return table.id();
+    }
+
+    @Override
+    public List<Attribute> getPartitionKeys() {
+        return rowKeys.subList(0, 1);
+    }
+
+    @Override
+    public List<Attribute> getSortKeys() {
+        return rowKeys.subList(1, rowKeys.size());
+    }
+
+    @Override
+    public List<Attribute> getRowKeys() {
+        return rowKeys;
+    }
+
+    @Override
     public boolean isKeyAttribute(Value name) {
         return partitionKey.name().equals(name)
                 || (sortKey != null && sortKey.name().equals(name));
     }
 
-    /** Returns the key for a map that must have the key attributes and no others. */
+    @Override
     public byte[] encodeKey(byte[] keyAttributes) {
         Value map = Value.wrap(keyAttributes);
         if (map.countElements() != (sortKey == null ? 1 : 2)) {
@@ -87,48 +131,24 @@ public final class KeySchema {
         return writer.endContainer().toByteArray();
     }
 
-    /** Returns a map of the key attributes of {@code item}. */
-    public byte[] extractKeyAttributes(byte[] item) {
-        Value map = Value.wrap(item);
-        ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
-        writer.writeValue(partitionKey.name()).writeValue(getItemKeyValue(map, partitionKey));
-        if (sortKey != null) {
-            writer.writeValue(sortKey.name()).writeValue(getItemKeyValue(map, sortKey));
-        }
-        return writer.endContainer().toByteArray();
-    }
-
-    /** Returns a map of key attributes, each of which is {@code number} or its decimal digits. */
-    public byte[] createNumericKey(int number) {
-        ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
-        for (Attribute attribute : sortKey == null ? List.of(partitionKey) : List.of(partitionKey, sortKey)) {
-            writer.writeValue(attribute.name());
-            if (attribute.type() == ValueType.N) {
-                writer.writeNumber(Integer.toString(number));
-            } else {
-                byte[] digits = Integer.toString(number).getBytes(StandardCharsets.US_ASCII);
-                writer.writeScalar(attribute.type(), digits, 0, digits.length);
-            }
-        }
-        return writer.endContainer().toByteArray();
-    }
-
     /** Returns the keys of all items whose partition key is {@code partitionValue}. */
     public KeyRange createPartitionRange(Value partitionValue) {
-        return createPrefixRange(partitionValue, null);
+        // The last byte of the varint length is below 0x80, so the carry never reaches the hash.
+        return KeyRange.createForPrefix(encodeKey(partitionValue, null));
     }
 
-    /** Returns the keys of the items of a partition whose sort key starts with {@code sortPrefix}. */
-    public KeyRange createPrefixRange(Value partitionValue, @Nullable Value sortPrefix) {
-        byte[] start = encodeKey(partitionValue, sortPrefix);
-        // The last byte of the varint length is below 0x80, so the carry never reaches the hash.
-        int endLength = start.length;
-        while (start[endLength - 1] == (byte) 0xFF) {
-            endLength--;
+    @Override
+    public KeyRange createEqualRange(List<Value> values) {
+        if (values.size() == 1) {
+            return createPartitionRange(values.getFirst());
         }
-        byte[] end = Arrays.copyOf(start, endLength);
-        end[endLength - 1]++;
-        return new KeyRange(start, end);
+        byte[] key = encodeKey(values.getFirst(), values.getLast());
+        return new KeyRange(key, KeyRange.getSuccessor(key));
+    }
+
+    @Override
+    public KeyRange createPrefixRange(List<Value> values) {
+        return KeyRange.createForPrefix(encodeKey(values.getFirst(), values.getLast()));
     }
 
     /** Returns the hash in the {@link KeyLayout} prefix, given the payload of a partition key's value. */
@@ -179,7 +199,7 @@ public final class KeySchema {
         return value;
     }
 
-    private static Value getItemKeyValue(Value item, Attribute attribute) {
+    static Value getItemKeyValue(Value item, Attribute attribute) {
         Value value = item.findMember(attribute.name());
         if (value == null) {
             throw new KeySchemaException(ValidationException.INVALID_PARAMETER + "Missing the key "
@@ -200,7 +220,7 @@ public final class KeySchema {
         }
     }
 
-    private static KeySchemaException createMismatchError() {
+    static KeySchemaException createMismatchError() {
         return new KeySchemaException("The provided key element does not match the schema");
     }
 }

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,12 @@ public record TableDefinition(
     /** Returns the partition key, and the sort key if there is one. */
     public List<KeyAttribute> listKeys() {
         return sortKey == null ? List.of(partitionKey) : List.of(partitionKey, sortKey);
+    }
+
+    /** Returns the {@link KeyLayout#getKeySpaceId(int, int)} of the items, and of each index. */
+    public List<Integer> listKeySpaceIds() {
+        return Stream.concat(Stream.of(id), indexes.stream().map(index -> KeyLayout.getKeySpaceId(id, index.number())))
+                .toList();
     }
 
     public boolean isActive() {

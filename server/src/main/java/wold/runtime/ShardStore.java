@@ -3,6 +3,7 @@ package wold.runtime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,20 @@ public interface ShardStore {
      * Reads rows as they are at the time of this call. Stops after {@code maxRows}, or after the row with which the
      * values reach {@code maxBytes}; a result below both limits has exhausted the range.
      */
-    void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows);
+    default void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows) {
+        scan(range, descending, maxRows, maxBytes, null, onRows);
+    }
+
+    /**
+     * With {@code getReferencedKey}, which maps a value to the key of an existing row on any thread, each value is replaced by that row's, also as of this call.
+     */
+    void scan(
+            KeyRange range,
+            boolean descending,
+            int maxRows,
+            int maxBytes,
+            @Nullable UnaryOperator<byte[]> getReferencedKey,
+            Consumer<List<Row>> onRows);
 
     /** Adds a sample of {@code range} to {@code estimate}, which the caller does not use until {@code onEstimated}. */
     void estimateSize(KeyRange range, SizeEstimate estimate, Runnable onEstimated);

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.Digest;
@@ -536,7 +538,13 @@ final class CommitCpuBenchmark {
         public void discardRange(KeyRange range) {}
 
         @Override
-        public void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows) {
+        public void scan(
+                KeyRange range,
+                boolean descending,
+                int maxRows,
+                int maxBytes,
+                @Nullable UnaryOperator<byte[]> getReferencedKey,
+                Consumer<List<Row>> onRows) {
             throw new UnsupportedOperationException();
         }
 

@@ -12,10 +12,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
+import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
@@ -106,7 +108,12 @@ public class InMemoryDatabase implements Database {
     }
 
     @Override
-    public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
+    public void readRange(
+            KeyRange range,
+            boolean descending,
+            int maxRows,
+            @Nullable IndexSchema fetchedIndex,
+            Consumer<Result> callback) {
         NavigableMap<byte[], byte[]> covered = items.subMap(range.start(), true, range.end(), false);
         List<Row> rows = (descending ? covered.descendingMap() : covered)
                 .entrySet().stream()

@@ -55,7 +55,7 @@ class ItemApiTest {
             PutItem | [] | SerializationException | expected an object
             GetItem | {'TableName':'events','Key':$K} | ValidationException | does not match the schema
             Query | {'TableName':'events'} | ValidationException | KeyConditionExpression
-            Query | {'TableName':'events','IndexName':'x'} | ValidationException | IndexName
+            Query | {'TableName':'events','IndexName':'x'} | ValidationException | indexName
             Scan | {'TableName':'events','Limit':0} | ValidationException | at 'limit'
             Scan | {'TableName':'events','Segment':1} | ValidationException | TotalSegments
             Scan | {'TableName':'events','Segment':2,'TotalSegments':2} | ValidationException | less than

@@ -14,9 +14,11 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
 import wold.item.Digest;
+import wold.item.IndexSchema;
 import wold.metadata.MapCommandServer;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
@@ -86,7 +88,12 @@ final class FakeDatabase implements Database {
     }
 
     @Override
-    public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
+    public void readRange(
+            KeyRange range,
+            boolean descending,
+            int maxRows,
+            @Nullable IndexSchema fetchedIndex,
+            Consumer<Result> callback) {
         answerLater(callback, () -> {
             List<Row> rows = new ArrayList<>();
             items.subMap(range.start(), range.end()).entrySet().stream()

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.node.process.Listener;
@@ -251,7 +253,13 @@ public final class FakeStorage implements LoopStorage {
         }
 
         @Override
-        public void scan(KeyRange range, boolean descending, int maxRows, int maxBytes, Consumer<List<Row>> onRows) {
+        public void scan(
+                KeyRange range,
+                boolean descending,
+                int maxRows,
+                int maxBytes,
+                @Nullable UnaryOperator<byte[]> getReferencedKey,
+                Consumer<List<Row>> onRows) {
             List<Row> result = getRows().subMap(range.start(), range.end()).entrySet().stream()
                     .map(entry -> new Row(entry.getKey(), entry.getValue()))
                     .toList();

@@ -48,7 +48,7 @@ class EngineModelTest {
         for (int start = 0; start < 5; start++) {
             try (StorageTestNode node = new StorageTestNode(root, random.nextLong())) {
                 assertReads(node.getEngine());
-                KeyRange pinnedRange = EngineLayout.createPrefixRange(EngineLayout.createPrefix(0, 0));
+                KeyRange pinnedRange = KeyRange.createForPrefix(EngineLayout.createPrefix(0, 0));
                 List<String> pinnedRows = formatExpectedRows(pinnedRange, false);
                 RowCursor pinnedCursor = node.getEngine().openCursor(pinnedRange, false);
                 for (int round = 0; round < 10; round++) {
@@ -97,8 +97,7 @@ class EngineModelTest {
                     commitRows(engine, rows, List.of());
                 }
                 default ->
-                    commitRows(
-                            engine, Map.of(), List.of(EngineLayout.createPrefixRange(EngineLayout.createPrefix(0, 0))));
+                    commitRows(engine, Map.of(), List.of(KeyRange.createForPrefix(EngineLayout.createPrefix(0, 0))));
             }
             node.runSteps(10_000);
             assertThat(measureRowFiles(root)).isLessThanOrEqualTo(operation.equals("overwrite") ? 3 * initialBytes : 0);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -146,10 +147,12 @@ final class CheckRun implements AutoCloseable {
     }
 
     private void createTable(String name) {
+        Map<String, Object> request = TableSetup.describeSchema(name, List.of("pk", "sk"), "S");
+        boolean hasIndexes = recorder.requests.listTableNames().indexOf(name) == CheckedIndex.TABLE_INDEX;
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 BlockingClient client = clients.getClient(clients.drawNode());
-                TableSetup.createTable(client, name, List.of("pk", "sk"), "S");
+                TableSetup.createTable(client, hasIndexes ? CheckedIndex.addIndexes(request) : request);
                 return;
             } catch (BenchException exception) {
                 if (attemptCount == CREATE_TABLE_ATTEMPTS) {

@@ -158,7 +158,7 @@ final class Replies {
         };
     }
 
-    private static String decodeKey(JsonNode item) {
+    static String decodeKey(JsonNode item) {
         return item.requiredAt("/pk/S").asString() + "/"
                 + item.requiredAt("/sk/S").asString();
     }

@@ -192,6 +192,10 @@ final class Workload implements AutoCloseable {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         Requests requests = recorder.requests;
         String key = readKeys.getFirst();
+        readKeys.stream()
+                .filter(readKey -> KeySpace.getTableIndex(readKey) == CheckedIndex.TABLE_INDEX)
+                .findFirst()
+                .ifPresent(readKey -> startTask(() -> queryIndex(node, readKey)));
         switch (random.nextInt(8)) {
             case 0, 1 ->
                 recorder.sendRead(
@@ -216,6 +220,18 @@ final class Workload implements AutoCloseable {
                         requests.createScan(KeySpace.getTableIndex(key), key, random.nextInt(1, MAX_SCAN_LIMIT)),
                         body -> Replies.decodePage(body, keys.getKeysAfter(key)));
         }
+    }
+
+    private void queryIndex(Node node, String key) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        CheckedIndex index = CheckedIndex.values()[random.nextInt(CheckedIndex.values().length)];
+        boolean ascending = random.nextBoolean();
+        List<String> partitionKeys = KeySpace.listPartitionKeys(key);
+        recorder.sendRead(
+                node,
+                index.convertQuery(
+                        recorder.requests.createQuery(key, ascending, random.nextInt(1, 2 * partitionKeys.size()))),
+                body -> index.decodePage(body, partitionKeys, ascending));
     }
 
     /** Abandons all operations, and returns once every call in flight is in the history. */

@@ -71,6 +71,10 @@ public final class ItemModel {
         return getKey(name).encoded();
     }
 
+    public KeySchema getSchema(String name) {
+        return getKey(name).schema();
+    }
+
     public KeyRange createPartitionRange(String name) {
         Key key = getKey(name);
         return key.schema()
@@ -108,7 +112,7 @@ public final class ItemModel {
         action.setCondition(createConditionText(mutation.condition(), values))
                 .setValues(values.isEmpty() ? null : Items.encode(values))
                 .setReturnOldOnConditionFailure(true);
-        return new Operation(key.encoded(), compiler.compileWrite(key.schema(), action));
+        return Operation.bind(key.schema(), key.encoded(), compiler.compileWrite(key.schema(), action));
     }
 
     public static ItemState decodeItem(byte @Nullable [] item) {

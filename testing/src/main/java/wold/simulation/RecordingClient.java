@@ -3,6 +3,7 @@ package wold.simulation;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -165,6 +166,23 @@ public final class RecordingClient {
             if (result instanceof Result.Page page) {
                 checkMajority(loop, start, names.values());
                 recordRead(start, convertPage(page, names, maxRows));
+            }
+        });
+    }
+
+    /** Fetches the items of an index that does not project them. */
+    public void readIndex(SimulatedLoop loop, IndexModel.IndexRead read, Consumer<Result> callback) {
+        Collection<String> names = model.getNames(read.itemKeys()).values();
+        BiConsumer<Database, Consumer<Result>> call = (database, answer) -> database.readRange(
+                read.entryKeys(),
+                read.descending(),
+                read.maxRows(),
+                read.index().projectsAllAttributes() ? null : read.index(),
+                answer);
+        callDatabase(loop, "readIndex", names, call, callback, (start, result) -> {
+            if (result instanceof Result.Page page) {
+                checkMajority(loop, start, names);
+                recordRead(start, IndexModel.convertPage(model, read, page));
             }
         });
     }

@@ -57,6 +57,7 @@ final class SeedRunner {
         ShardRanges ranges = randomRanges.drawInitialRanges(settings.shardCount());
         scheduler.printTrace(() -> plan + "\n" + settings + "\n" + ranges);
         simulation = new Simulation(scheduler, settings, ranges);
+        simulation.indexes = seed % 4 == 0 ? IndexModel.INDEXES : List.of();
         cluster = simulation.cluster;
         if (seed % 3 == 0) {
             cluster.keyRotationMillis = 2000L << Math.floorMod(seed, 4);

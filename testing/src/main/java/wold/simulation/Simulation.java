@@ -4,7 +4,6 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +18,11 @@ import wold.history.Mutation;
 import wold.history.Violation;
 import wold.history.WriteRequest;
 import wold.item.ConflictMode;
+import wold.item.IndexDefinition;
 import wold.item.KeyLayout;
 import wold.item.ShardRanges;
 import wold.item.TableDefinition;
+import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.protocol.Result;
@@ -42,6 +43,9 @@ public final class Simulation {
 
     /** The tables that are pipelined at any time of the run. */
     final List<TableDefinition> pipelinedTables = new ArrayList<>();
+
+    /** The indexes of each table that {@link #createTable} creates. */
+    public List<IndexDefinition> indexes = List.of();
 
     private final List<TableDefinition> tables = new ArrayList<>();
 
@@ -88,7 +92,7 @@ public final class Simulation {
 
     /** Creates a table that the audit covers. */
     public TableDefinition createTable(String name) {
-        tables.add(cluster.awaitTable(ItemModel.createDefinition(name)));
+        tables.add(cluster.awaitTable(ItemModel.createDefinition(name).withIndexes(indexes)));
         return tables.getLast();
     }
 
@@ -179,6 +183,9 @@ public final class Simulation {
     private void compareReplicas(TableDefinition table) {
         var scans = new ArrayList<Map<SimulatedLoop, List<String>>>();
         var pendingLoops = new ArrayList<SimulatedLoop>();
+        var allKeys = new KeyRange(
+                KeyLayout.createBound(table.id(), 0, 1),
+                KeyLayout.createBound(table.listKeySpaceIds().getLast(), 1, 1));
         for (int shard : cluster.ranges.streamDataShards().toArray()) {
             var rowsByLoop = new LinkedHashMap<SimulatedLoop, List<String>>();
             scans.add(rowsByLoop);
@@ -188,19 +195,18 @@ public final class Simulation {
                 loop.process.runTask(() -> loop.getNodeLoop()
                         .getStorage()
                         .getStore(replica.status().shard())
-                        .scan(
-                                ItemModel.createTableRange(table.id()),
-                                false,
-                                Integer.MAX_VALUE,
-                                Integer.MAX_VALUE,
-                                rows -> {
-                                    rowsByLoop.put(
-                                            loop,
-                                            rows.stream()
-                                                    .map(Simulation::describeRow)
-                                                    .toList());
-                                    pendingLoops.remove(loop);
-                                }));
+                        .scan(allKeys, false, Integer.MAX_VALUE, Integer.MAX_VALUE, rows -> {
+                            List<Row> tableRows = rows.stream()
+                                    .filter(row -> KeyLayout.getTableId(row.key()) == table.id())
+                                    .toList();
+                            IndexModel.checkEntries(table, tableRows);
+                            rowsByLoop.put(
+                                    loop,
+                                    tableRows.stream()
+                                            .map(IndexModel::describeRow)
+                                            .toList());
+                            pendingLoops.remove(loop);
+                        }));
             }
         }
         // A scan that meets a corrupt row stops its node, which then has no rows to compare.
@@ -213,9 +219,5 @@ public final class Simulation {
                 throw new SimulationFailure("replicas differ: " + rowsByLoop);
             }
         }
-    }
-
-    private static String describeRow(Row row) {
-        return HexFormat.of().formatHex(row.key()) + "=" + ItemModel.decodeItem(row.value());
     }
 }

@@ -2,12 +2,14 @@ package wold.gateway.api;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Items;
 import wold.item.KeyLayout;
+import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.time.Clock;
@@ -29,7 +31,7 @@ public final class TableSizes {
 
     private final Database database;
     private final Clock clock;
-    private final Map<Integer, Sample> sampleByTableId = new HashMap<>();
+    private final Map<Integer, Sample> sampleByKeySpace = new HashMap<>();
 
     public record Size(long itemCount, long byteCount) {}
 
@@ -38,25 +40,42 @@ public final class TableSizes {
         this.clock = clock;
     }
 
+    /** Passes on the sizes of a table and of its indexes by key space, without those for which a shard does not answer. */
+    public void estimateSizes(TableDefinition table, Consumer<Map<Integer, Size>> callback) {
+        List<Integer> keySpaceIds = table.listKeySpaceIds();
+        Map<Integer, Size> sizes = new HashMap<>();
+        int[] remainingCount = {keySpaceIds.size()};
+        for (int keySpaceId : keySpaceIds) {
+            estimateSize(keySpaceId, size -> {
+                if (size != null) {
+                    sizes.put(keySpaceId, size);
+                }
+                if (--remainingCount[0] == 0) {
+                    callback.accept(sizes);
+                }
+            });
+        }
+    }
+
     /** Passes the size to {@code callback}, now or later; or null if a shard does not answer. */
-    public void estimateSize(int tableId, Consumer<@Nullable Size> callback) {
-        sampleByTableId.values().removeIf(sample -> sample.getAgeNanos() > MAX_AGE_NANOS);
-        Sample recent = sampleByTableId.get(tableId);
+    public void estimateSize(int keySpaceId, Consumer<@Nullable Size> callback) {
+        sampleByKeySpace.values().removeIf(sample -> sample.getAgeNanos() > MAX_AGE_NANOS);
+        Sample recent = sampleByKeySpace.get(keySpaceId);
         if (recent != null && (recent.size != null || recent.getAgeNanos() > SAMPLE_TIMEOUT_NANOS)) {
             callback.accept(recent.size);
         } else if (recent != null && !recent.callbacks.isEmpty()) {
             recent.callbacks.add(callback);
         } else {
-            var sample = new Sample(tableId);
+            var sample = new Sample(keySpaceId);
             sample.callbacks.add(callback);
-            sampleByTableId.put(tableId, sample);
-            sample.readPage(KeyLayout.createBound(tableId, 0, 1));
+            sampleByKeySpace.put(keySpaceId, sample);
+            sample.readPage(KeyLayout.createBound(keySpaceId, 0, 1));
         }
     }
 
     private final class Sample {
         private final long startNanos = clock.getNanos();
-        private final int tableId;
+        private final int keySpaceId;
         /** Empty once the sample has ended. */
         private final ArrayDeque<Consumer<@Nullable Size>> callbacks = new ArrayDeque<>();
 
@@ -66,8 +85,8 @@ public final class TableSizes {
 
         private @Nullable Size size;
 
-        Sample(int tableId) {
-            this.tableId = tableId;
+        Sample(int keySpaceId) {
+            this.keySpaceId = keySpaceId;
         }
 
         long getAgeNanos() {
@@ -75,7 +94,7 @@ public final class TableSizes {
         }
 
         void readPage(byte[] startKey) {
-            var range = new KeyRange(startKey, KeyLayout.createBound(tableId, 1, 1));
+            var range = new KeyRange(startKey, KeyLayout.createBound(keySpaceId, 1, 1));
             database.readRange(range, false, MAX_SAMPLE_ROWS - rowCount, this::handleResult);
         }
 
@@ -88,7 +107,7 @@ public final class TableSizes {
                     return;
                 }
                 if (!page.exhausted()) {
-                    database.estimateTableSize(tableId, this::handleResult);
+                    database.estimateTableSize(keySpaceId, this::handleResult);
                     return;
                 }
                 size = new Size(rowCount, byteCount);
@@ -96,7 +115,7 @@ public final class TableSizes {
                 size = new Size(Math.max(rowCount, estimate.itemCount()), Math.max(byteCount, estimate.byteCount()));
             }
             if (size != null) {
-                sampleByTableId.put(tableId, this);
+                sampleByKeySpace.put(keySpaceId, this);
             }
             while (!callbacks.isEmpty()) {
                 callbacks.remove().accept(size);

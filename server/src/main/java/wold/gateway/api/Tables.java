@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
 import wold.gateway.api.parameter.Parameters;
+import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
@@ -96,6 +97,20 @@ public final class Tables {
         }
         if (!NAME.matcher(name).matches()) {
             throw Violations.createError("TableName", name, "satisfy regular expression pattern: " + NAME);
+        }
+        return name;
+    }
+
+    /** Records a violation unless the current string has the syntax of a table's name. */
+    public static String readIndexName(JsonReader json) {
+        int offset = json.findNextToken();
+        String name = json.readSymbol();
+        if (!NAME.matcher(name).matches()) {
+            json.addViolation(offset, name, "satisfy regular expression pattern: " + NAME);
+        }
+        if (name.length() < MIN_NAME_CHARS || name.length() > MAX_NAME_CHARS) {
+            json.addViolation(
+                    offset, name, Violations.formatLengthConstraint(name.length(), MIN_NAME_CHARS, MAX_NAME_CHARS));
         }
         return name;
     }

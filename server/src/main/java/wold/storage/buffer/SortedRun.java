@@ -3,6 +3,7 @@ package wold.storage.buffer;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.KeyRange;
 import wold.runtime.SizeEstimate;
 
@@ -42,6 +43,11 @@ public record SortedRun(BufferedRows rows, long[] references, int writeCount) {
     public boolean containsKey(byte[] engineKey) {
         int index = findLowerBound(engineKey, 0);
         return index < references.length && Arrays.equals(rows.copyKey(references[index]), engineKey);
+    }
+
+    /** Returns the value of a key that this run contains, or null for a deletion. */
+    public byte @Nullable [] copyValue(byte[] engineKey) {
+        return rows.copyValue(references[findLowerBound(engineKey, 0)]);
     }
 
     public void sampleRows(KeyRange range, Predicate<byte[]> isSuperseded, SizeEstimate estimate) {

@@ -53,8 +53,8 @@ public record StoreMetadata(
         SortedMap<Integer, Integer> storeVersions = new TreeMap<>(liveStoreVersions);
         storeVersions.put(shard, storeVersion);
         List<KeyRange> ranges = new ArrayList<>(obsoleteRanges);
-        ranges.add(EngineLayout.createPrefixRange(
-                EngineLayout.createPrefix(shard, liveStoreVersions.getOrDefault(shard, 0))));
+        ranges.add(
+                KeyRange.createForPrefix(EngineLayout.createPrefix(shard, liveStoreVersions.getOrDefault(shard, 0))));
         return new StoreMetadata(lineage, checkpoint, installCount + 1, maxReplayBytes, storeVersions, ranges);
     }
 

@@ -2,7 +2,6 @@ package wold.storage.format;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import wold.runtime.KeyRange;
 
 /**
  * The engine's keys. A row's key follows a prefix of {@code shard + 1} (two bytes) and the shard's store version (four).
@@ -32,17 +31,6 @@ public final class EngineLayout {
         byte[] engineKey = Arrays.copyOf(prefix, prefix.length + key.length);
         System.arraycopy(key, 0, engineKey, prefix.length, key.length);
         return engineKey;
-    }
-
-    /** Returns the range of the keys that start with {@code prefix}, which does not consist of 0xFF bytes alone. */
-    public static KeyRange createPrefixRange(byte[] prefix) {
-        int length = prefix.length;
-        while (prefix[length - 1] == (byte) 0xFF) {
-            length--;
-        }
-        byte[] end = Arrays.copyOf(prefix, length);
-        end[length - 1]++;
-        return new KeyRange(prefix, end);
     }
 
     public static int getShard(byte[] engineKey) {

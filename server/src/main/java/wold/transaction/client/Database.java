@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.item.IndexSchema;
 import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
 import wold.transaction.protocol.Operation;
@@ -75,7 +76,17 @@ public interface Database {
     void readItems(List<byte[]> keys, boolean allowSubset, Consumer<Result> callback);
 
     /** Reads up to {@code maxRows}, and about 1 MB, of one table. Answers Page. Descending only within one shard. */
-    void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback);
+    default void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
+        readRange(range, descending, maxRows, null, callback);
+    }
+
+    /** With {@code fetchedIndex}, the index of {@code range}, each row's value is the entry's item at the moment of the page. */
+    void readRange(
+            KeyRange range,
+            boolean descending,
+            int maxRows,
+            @Nullable IndexSchema fetchedIndex,
+            Consumer<Result> callback);
 
     default ShardRanges getRanges() {
         return ShardRanges.createEqual(1);

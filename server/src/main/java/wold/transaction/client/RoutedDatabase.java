@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.item.IndexSchema;
 import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
 import wold.transaction.loop.LoopServices;
@@ -110,8 +111,13 @@ public final class RoutedDatabase implements Database {
     }
 
     @Override
-    public void readRange(KeyRange range, boolean descending, int maxRows, Consumer<Result> callback) {
-        var selection = new Request.Range(range, descending, maxRows, PAGE_BYTES, true);
+    public void readRange(
+            KeyRange range,
+            boolean descending,
+            int maxRows,
+            @Nullable IndexSchema fetchedIndex,
+            Consumer<Result> callback) {
+        var selection = new Request.Range(range, descending, maxRows, PAGE_BYTES, true, fetchedIndex);
         routeRequest(RequestOwners.createRead(getRanges(), selection), callback);
     }
 

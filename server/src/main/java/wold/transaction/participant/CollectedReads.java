@@ -117,10 +117,12 @@ public final class CollectedReads {
         reads.removeIf(read -> read.readId == readId);
     }
 
-    public void recordWrite(byte[] key, Mark mark) {
+    public void recordWrite(ItemChange write, Mark mark) {
         if (!reads.isEmpty()) {
-            reads.removeIf(
-                    read -> !read.validated && read.selection.coversKey(key) && !read.returnedMarks.contains(mark));
+            reads.removeIf(read -> {
+                byte[] key = read.selection.getRowKey(write);
+                return !read.validated && read.selection.coversKey(key) && !read.returnedMarks.contains(mark);
+            });
         }
     }
 
@@ -168,7 +170,7 @@ public final class CollectedReads {
 
     private static boolean writesSelection(Message.Prepare prepare, Request.Selection selection) {
         for (Operation operation : prepare.operations()) {
-            if (WritePrograms.isWrite(operation.program()) && selection.coversKey(operation.key())) {
+            if (WritePrograms.isWrite(operation.program()) && selection.mayDependOnItem(operation.key())) {
                 return true;
             }
         }
@@ -178,7 +180,7 @@ public final class CollectedReads {
     private static boolean writesSelection(Vote vote, Request.Selection selection) {
         for (int index = 0; index < vote.itemCount; index++) {
             ItemChange change = vote.getChanges().get(index);
-            if (change.isWrite() && selection.coversKey(change.key())) {
+            if (change.isWrite() && selection.coversKey(selection.getRowKey(change))) {
                 return true;
             }
         }
@@ -205,7 +207,7 @@ public final class CollectedReads {
 
     /** Like {@link #wouldFailRead}, for a plain write of {@code key} and the reads that have failed several rounds. */
     boolean wouldFailRepeatedRead(byte[] key) {
-        return expectsSecondPass(read -> read.omitsReports && read.selection.coversKey(key));
+        return expectsSecondPass(read -> read.omitsReports && read.selection.mayDependOnItem(key));
     }
 
     private boolean expectsSecondPass(Predicate<CollectedRead> filter) {

@@ -188,7 +188,7 @@ public final class TailItems {
         if (collectedReads != null && resolution == Resolution.INSTALLED) {
             for (ItemChange change : mark.getChanges()) {
                 if (change.isWrite()) {
-                    collectedReads.recordWrite(change.key(), mark);
+                    collectedReads.recordWrite(change, mark);
                 }
             }
         }

@@ -1,11 +1,13 @@
 package wold.transaction.participant;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
+import wold.item.ValidationException;
 import wold.runtime.ShardStore;
 import wold.time.TimerWheel;
 import wold.transaction.contention.ContentionTracker.Contention;
@@ -32,6 +34,7 @@ final class WriteSetEvaluator {
     private final RequestMemory memory;
     private final TimerWheel timers;
     private final WriteEvaluator evaluator = new WriteEvaluator();
+    private final IndexChanges indexChanges = new IndexChanges();
 
     WriteSetEvaluator(LoopServices services, TailItems items) {
         this.services = services;
@@ -43,6 +46,7 @@ final class WriteSetEvaluator {
     /** Changes no log or mark. */
     WriteSet evaluateOperations(ShardLeader leader, List<Operation> operations) {
         var writeSet = new WriteSet(operations.size());
+        List<ItemChange> entryChanges = null;
         for (int index = 0; index < operations.size(); index++) {
             if (writeSet.itemBytes > RequestMemory.MAX_TRANSACTION_BYTES) {
                 writeSet.status = Status.REJECTED;
@@ -58,6 +62,10 @@ final class WriteSetEvaluator {
                 writeSet.status = Status.ITEM_MISSING;
                 break;
             }
+            if (operation.indexes() != null) {
+                entryChanges = entryChanges == null ? new ArrayList<>() : entryChanges;
+                effect = deriveEntries(operation, effect, writeSet, entryChanges);
+            }
             int oldItemBytes = PayloadSizes.getItemBytes(effect.oldItem());
             if (isBlind(leader, operation)) {
                 writeSet.itemBytes += effect.getNewItemBytes();
@@ -72,12 +80,34 @@ final class WriteSetEvaluator {
                 writeSet.recordCount++;
             }
         }
+        if (entryChanges != null && writeSet.status == Status.ACCEPTED) {
+            for (ItemChange change : entryChanges) {
+                writeSet.effects.add(new Effect(change, Reason.NONE, null, items.hashKey(change.key())));
+            }
+        }
         return writeSet;
+    }
+
+    /** Adds the index entries that {@code effect} changes to {@code entryChanges}. Returns it, or a rejection if its item does not fit an index. */
+    private Effect deriveEntries(Operation operation, Effect effect, WriteSet writeSet, List<ItemChange> entryChanges) {
+        if (effect.change() == null || !effect.change().isWrite()) {
+            return effect;
+        }
+        try {
+            for (ItemChange change : indexChanges.computeChanges(
+                    operation, effect.oldItem(), effect.change().value())) {
+                writeSet.itemBytes += change.key().length + PayloadSizes.getItemBytes(change.value());
+                entryChanges.add(change);
+            }
+            return effect;
+        } catch (ValidationException e) {
+            return new Effect(null, Reason.createInvalid(e.getMessage()), effect.oldItem(), effect.keyHash());
+        }
     }
 
     /** The old item of a blind write does not count against the transaction's size limit. No write with a stream is blind. */
     static boolean isBlind(ShardLeader leader, Operation operation) {
-        return !WritePrograms.readsItem(operation.program()) && leader.findOpenStream(operation.key()) == null;
+        return !operation.readsItem() && leader.findOpenStream(operation.key()) == null;
     }
 
     static boolean readsItem(ShardLeader leader, Operation operation) {

@@ -13,6 +13,9 @@ import wold.item.Digest;
 
 /** The encodings that log commands, messages and ledger outcomes share. */
 public final class FieldCodec {
+    /** Precedes the indexes at the start of an operation that has them. It is not the length of any key. */
+    private static final int INDEXES_TAG = 0;
+
     private static final Reason.Code[] REASON_CODES = Reason.Code.values();
 
     private static final int SHARD_BITS = 14;
@@ -67,11 +70,29 @@ public final class FieldCodec {
     }
 
     static void writeOperation(ByteWriter writer, Operation operation) {
+        if (operation.indexes() != null) {
+            writer.writeVarint(INDEXES_TAG).writeBytes(operation.indexes());
+        }
         writer.writeBytes(operation.key()).writeBytes(operation.program());
     }
 
     static Operation readOperation(ByteReader reader) {
-        return new Operation(reader.readBytes(), reader.readBytes());
+        int keyLength = reader.readVarint();
+        if (keyLength != INDEXES_TAG) {
+            return new Operation(reader.readRaw(keyLength), reader.readBytes());
+        }
+        byte[] indexes = reader.readBytes();
+        return new Operation(reader.readBytes(), reader.readBytes(), indexes);
+    }
+
+    /** Advances from the start of an operation to its key, and returns the key's length. */
+    static int skipToKey(ByteReader reader) {
+        int keyLength = reader.readVarint();
+        if (keyLength != INDEXES_TAG) {
+            return keyLength;
+        }
+        reader.skip(reader.readVarint());
+        return reader.readVarint();
     }
 
     // Reasons and positions are in most messages, so they avoid the indirect calls of writeList.

@@ -34,11 +34,14 @@ public record ItemChange(
         return new ItemChange(key, isWrite, value, newWriteUnits, capture);
     }
 
-    /** Returns the units of each change, or none if all have 1. */
+    /** Returns the units of each change of an item, or none if all have 1. */
     public static List<Integer> listWriteUnits(List<ItemChange> changes) {
         return changes.stream().allMatch(change -> change.writeUnits == 1)
                 ? List.of()
-                : changes.stream().map(ItemChange::writeUnits).toList();
+                : changes.stream()
+                        .filter(change -> !KeyLayout.isIndexEntry(change.key))
+                        .map(ItemChange::writeUnits)
+                        .toList();
     }
 
     public static byte[] encodeAll(List<ItemChange> changes, ByteWriter scratch) {

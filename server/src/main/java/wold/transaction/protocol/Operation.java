@@ -1,12 +1,40 @@
 package wold.transaction.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
+import wold.item.KeySchema;
 
-/** One item's part of a write: its key, and a program that {@code wold.expression.WriteEvaluator} evaluates. */
-public record Operation(byte[] key, byte[] program) {
+/**
+ * One item's part of a write: its key, and a program that {@code wold.expression.WriteEvaluator} evaluates.
+ *
+ * @param indexes the table's {@link KeySchema#getEncodedIndexes} if the program writes. No digest covers them.
+ */
+public record Operation(byte[] key, byte[] program, byte @Nullable [] indexes) {
+    public Operation(byte[] key, byte[] program) {
+        this(key, program, null);
+    }
+
+    /** Returns an operation that maintains the indexes of {@code schema}. Throws {@link wold.item.ValidationException} for a put that does not fit them. */
+    public static Operation bind(KeySchema schema, byte[] key, byte[] program) {
+        byte[] indexes = schema.getEncodedIndexes();
+        if (indexes == null || !WritePrograms.isWrite(program)) {
+            return new Operation(key, program);
+        }
+        byte[] item = WritePrograms.findPutItem(program);
+        if (item != null) {
+            schema.getIndexes().forEach(index -> index.checkItem(item));
+        }
+        return new Operation(key, program, indexes);
+    }
+
+    /** Returns false if neither the changes nor the response depend on the stored item. */
+    public boolean readsItem() {
+        return indexes != null || WritePrograms.readsItem(program);
+    }
+
     /** Keys and programs are canonical, so JSON member order and spacing do not change the digest. */
     public static Digest computeDigest(List<Operation> operations, ByteWriter scratch) {
         List<Operation> digested = operations.stream()

@@ -25,7 +25,7 @@ public final class OperationList extends AbstractList<Operation> implements Rand
         int startOffset = reader.getPosition();
         for (int index = 0; index < bounds.length; index += 2) {
             bounds[index] = reader.getPosition() - startOffset;
-            int keyLength = reader.readVarint();
+            int keyLength = FieldCodec.skipToKey(reader);
             if (keyLength < KeyLayout.PREFIX_BYTES) {
                 throw new DecodingException("keyLength=" + keyLength + " is below the prefix length");
             }
@@ -82,7 +82,7 @@ public final class OperationList extends AbstractList<Operation> implements Rand
     /** Returns {@link KeyLayout#getPrefix} of the operation's key. */
     public long getKeyPrefix(int index) {
         ByteReader reader = openOperation(index);
-        reader.readVarint();
+        FieldCodec.skipToKey(reader);
         return reader.readLong();
     }
 

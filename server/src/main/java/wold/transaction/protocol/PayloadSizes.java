@@ -39,7 +39,10 @@ public final class PayloadSizes {
         }
         int byteCount = 0;
         for (Operation operation : operations) {
-            byteCount += OVERHEAD_BYTES + operation.key().length + operation.program().length;
+            byteCount += OVERHEAD_BYTES
+                    + operation.key().length
+                    + operation.program().length
+                    + getItemBytes(operation.indexes());
         }
         return byteCount;
     }
@@ -48,7 +51,11 @@ public final class PayloadSizes {
         return switch (selection) {
             case Request.Keys keys -> getKeyBytes(keys.keys());
             case Request.Range range ->
-                getKeyBytes(List.of(range.range().start(), range.range().end()));
+                getKeyBytes(List.of(range.range().start(), range.range().end()))
+                        + (range.fetchedIndex() == null
+                                ? 0
+                                : getItemBytes(
+                                        range.fetchedIndex().getTableSchema().getEncodedIndexes()));
         };
     }
 

@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.item.IndexSchema;
 import wold.item.Items;
+import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 
@@ -101,6 +103,16 @@ public sealed interface Request {
     sealed interface Selection {
         boolean coversKey(byte[] key);
 
+        /** Returns whether a write of the item with {@code key} can change the result. */
+        default boolean mayDependOnItem(byte[] key) {
+            return coversKey(key);
+        }
+
+        /** Returns the key under which {@code write} would appear in the result. */
+        default byte[] getRowKey(ItemChange write) {
+            return write.key();
+        }
+
         /** Its shard runs the read. */
         default byte[] getFirstKey() {
             return switch (this) {
@@ -117,12 +129,46 @@ public sealed interface Request {
         }
     }
 
-    /** A page, whose {@code maxBytes} counts item sizes as DynamoDB does; with {@code waitForMarks} it waits for the outcomes of marked items, instead of ending in front of one. */
-    record Range(KeyRange range, boolean descending, int maxRows, int maxBytes, boolean waitForMarks)
+    /**
+     * A page of a table or of an index.
+     *
+     * @param maxBytes counts item sizes as DynamoDB does
+     * @param waitForMarks whether the page waits for the outcomes of marked rows, instead of ending in front of one
+     * @param fetchedIndex if present, the index of {@code range}, and the value of each row is the entry's whole item
+     */
+    record Range(
+            KeyRange range,
+            boolean descending,
+            int maxRows,
+            int maxBytes,
+            boolean waitForMarks,
+            @Nullable IndexSchema fetchedIndex)
             implements Selection {
+        public Range(KeyRange range, boolean descending, int maxRows, int maxBytes, boolean waitForMarks) {
+            this(range, descending, maxRows, maxBytes, waitForMarks, null);
+        }
+
         @Override
         public boolean coversKey(byte[] key) {
             return range.contains(key);
+        }
+
+        @Override
+        public boolean mayDependOnItem(byte[] key) {
+            return (KeyLayout.isIndexEntry(range.start()) ? KeyLayout.getItemKeys(range) : range).contains(key);
+        }
+
+        @Override
+        public byte[] getRowKey(ItemChange write) {
+            byte[] entryKey = fetchedIndex != null && mayDependOnItem(write.key())
+                    ? fetchedIndex.findEntryKey(write.value())
+                    : null;
+            return entryKey == null ? write.key() : entryKey;
+        }
+
+        /** Returns this selection for {@code keys}, which are a part of its range. */
+        public Range withKeys(KeyRange keys) {
+            return new Range(keys, descending, maxRows, maxBytes, waitForMarks, fetchedIndex);
         }
 
         /** Returns the first {@code maxRows} of {@code rows}, through the row with which the values reach {@code maxBytes}. */
@@ -140,12 +186,7 @@ public sealed interface Request {
 
         /** Returns the part of this ascending range through {@code lastKey}. */
         public Range withLastKey(byte[] lastKey) {
-            return new Range(
-                    new KeyRange(range.start(), KeyRange.getSuccessor(lastKey)),
-                    false,
-                    maxRows,
-                    maxBytes,
-                    waitForMarks);
+            return withKeys(new KeyRange(range.start(), KeyRange.getSuccessor(lastKey)));
         }
 
         public static long sumItemBytes(List<Row> rows) {

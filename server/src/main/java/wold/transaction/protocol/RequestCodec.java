@@ -5,8 +5,12 @@ import static wold.transaction.protocol.FieldCodec.readList;
 import static wold.transaction.protocol.FieldCodec.writeDigest;
 import static wold.transaction.protocol.FieldCodec.writeList;
 
+import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
+import wold.item.IndexCodec;
+import wold.item.IndexSchema;
 import wold.runtime.KeyRange;
 
 /** The encoding of a {@link Request}. */
@@ -147,7 +151,7 @@ final class RequestCodec {
                 writeList(writer.writeBoolean(true), keys.keys(), ByteWriter::writeBytes);
                 writer.writeBoolean(keys.allowSubset());
             }
-            case Request.Range range ->
+            case Request.Range range -> {
                 writer.writeBoolean(false)
                         .writeBytes(range.range().start())
                         .writeBytes(range.range().end())
@@ -155,6 +159,8 @@ final class RequestCodec {
                         .writeVarint(range.maxRows())
                         .writeVarint(range.maxBytes())
                         .writeBoolean(range.waitForMarks());
+                writeIndex(writer, range.fetchedIndex());
+            }
         }
     }
 
@@ -166,7 +172,27 @@ final class RequestCodec {
                         reader.readBoolean(),
                         reader.readVarint(),
                         reader.readVarint(),
-                        reader.readBoolean());
+                        reader.readBoolean(),
+                        readIndex(reader));
+    }
+
+    private static void writeIndex(ByteWriter writer, @Nullable IndexSchema index) {
+        writer.writeNullableBytes(index == null ? null : index.getTableSchema().getEncodedIndexes());
+        if (index != null) {
+            writer.writeVarint(index.getDefinition().number());
+        }
+    }
+
+    private static @Nullable IndexSchema readIndex(ByteReader reader) {
+        byte[] indexes = reader.readNullableBytes();
+        if (indexes == null) {
+            return null;
+        }
+        int number = reader.readVarint();
+        return IndexCodec.decodeIndexes(indexes).stream()
+                .filter(index -> index.getDefinition().number() == number)
+                .findFirst()
+                .orElseThrow(() -> new DecodingException("the table has no index with number=" + number));
     }
 
     private static ByteWriter writeType(ByteWriter writer, Type type) {

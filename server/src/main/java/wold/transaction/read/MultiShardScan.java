@@ -168,7 +168,12 @@ final class MultiShardScan {
             var part = new ReadRound.Part(
                     shard,
                     new Request.Range(
-                            shards.getPart(partIndex), false, capacity.rowCount(), shareBytes, shard == busyShard),
+                            shards.getPart(partIndex),
+                            false,
+                            capacity.rowCount(),
+                            shareBytes,
+                            shard == busyShard,
+                            selection.fetchedIndex()),
                     isAlone ? Integer.MAX_VALUE : shareBytes + knownBytes + LAST_ROW_BYTES);
             part.collectedLast = isAlone;
             parts.set(partIndex, part);

@@ -20,7 +20,7 @@ final class PageContents {
     record RowWrite(byte[] key, byte @Nullable [] value) {}
 
     /** A write mark whose vote was disclosed at that moment. The attempts of all other marks had not taken effect. */
-    record PendingRow(byte[] key, PendingWrite write) {}
+    record PendingRow(byte[] key, byte[] markedKey, PendingWrite write) {}
 
     private final Request.Range selection;
     private final Comparator<byte[]> order;

@@ -3,8 +3,10 @@ package wold.transaction.read;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.runtime.KeyRange;
 import wold.transaction.client.RequestRouter;
@@ -19,6 +21,7 @@ import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.read.PageContents.PendingRow;
 import wold.transaction.read.PageContents.RowWrite;
+import wold.transaction.read.RangeTail.MarkedRow;
 import wold.transaction.replica.ShardLeader;
 
 /** Reads pages. The commit behind a write mark may already have been reported, so a page learns its outcome or ends before it. */
@@ -50,14 +53,15 @@ final class RangeReader {
     /** Reads a range of several shards, of which {@code leader} has the first. A page that ends there needs no rounds. */
     void scanShards(ShardLeader leader, Caller caller, Request.Range range) {
         KeyRange firstKeys = leader.range.intersectKeys(range.range());
-        var firstPart = new Request.Range(firstKeys, false, range.maxRows(), range.maxBytes(), true);
+        var firstPart =
+                new Request.Range(firstKeys, false, range.maxRows(), range.maxBytes(), true, range.fetchedIndex());
         var read = new ShardRead(context, leader, caller, firstPart, null, result -> {
             Result.Page page = (Result.Page) result;
             if (!page.exhausted() || range.isFilledBy(page.rows())) {
                 leader.replyAfterConfirmation(caller, new Result.Page(page.rows(), false));
             } else {
                 new MultiShardScan(services, requests, range, caller, context.createReservation(leader, caller, range))
-                        .startScan(hasWriteMark(leader, firstKeys));
+                        .startScan(hasWriteMark(leader, firstPart));
             }
         });
         evaluateRead(read, firstPart);
@@ -68,9 +72,8 @@ final class RangeReader {
      * which are those of every reported commit. With {@code delaysWrites}, new votes wait meanwhile.
      */
     void collectRange(ShardRead read, Request.Range range, boolean delaysWrites) {
-        List<TailItems.Difference> markedRows = items.listDifferences(read.leader, range.range()).stream()
-                .filter(row -> row.writeMark() != null && !isOld(row.writeMark()))
-                .toList();
+        List<MarkedRow> markedRows = new RangeTail(items, read.leader, range)
+                .markedRows.stream().filter(row -> !isOld(row.mark())).toList();
         if (range.waitForMarks() || markedRows.isEmpty()) {
             evaluateRead(read, range);
             return;
@@ -95,11 +98,11 @@ final class RangeReader {
                 () -> evaluateRead(read, range));
     }
 
-    private void awaitMarks(ShardLeader leader, Iterator<TailItems.Difference> markedRows, Runnable onResolved) {
+    private void awaitMarks(ShardLeader leader, Iterator<MarkedRow> markedRows, Runnable onResolved) {
         while (leader.isServing() && markedRows.hasNext()) {
-            TailItems.Difference row = markedRows.next();
-            Mark mark = items.findWriteMark(leader, row.key());
-            if (mark != null && mark.equals(row.writeMark())) {
+            MarkedRow row = markedRows.next();
+            Mark mark = items.findWriteMark(leader, row.markedKey());
+            if (mark != null && mark.equals(row.mark())) {
                 mark.addReader(() -> awaitMarks(leader, markedRows, onResolved));
                 return;
             }
@@ -107,8 +110,8 @@ final class RangeReader {
         onResolved.run();
     }
 
-    boolean hasWriteMark(ShardLeader leader, KeyRange keys) {
-        return items.listDifferences(leader, keys).stream().anyMatch(difference -> difference.writeMark() != null);
+    boolean hasWriteMark(ShardLeader leader, Request.Range selection) {
+        return !new RangeTail(items, leader, selection).markedRows.isEmpty();
     }
 
     void evaluateRead(ShardRead read, Request.Range range) {
@@ -127,23 +130,22 @@ final class RangeReader {
             onScanEnd.run();
             return;
         }
-        List<RowWrite> writes = new ArrayList<>();
+        var tail = new RangeTail(items, leader, selection);
+        List<RowWrite> writes = tail.unappliedWrites;
         List<PendingRow> pendingRows = new ArrayList<>();
-        for (TailItems.Difference difference : items.listDifferences(leader, selection.range())) {
-            if (difference.unappliedWrite() != null) {
-                writes.add(new RowWrite(
-                        difference.key(), difference.unappliedWrite().value()));
-            }
-            if (difference.writeMark() instanceof Vote disclosed && disclosed.isDisclosed()) {
-                pendingRows.add(new PendingRow(
-                        difference.key(), context.createPendingWrite(leader, difference.key(), disclosed)));
+        for (MarkedRow row : tail.markedRows) {
+            if (row.mark() instanceof Vote disclosed && disclosed.isDisclosed()) {
+                var write = new ItemVersions.PendingWrite(disclosed.getAttempt(), disclosed.getId(), row.value());
+                pendingRows.add(new PendingRow(row.key(), row.markedKey(), write));
             }
         }
         read.onEvaluation.run();
+        IndexSchema fetchedIndex = selection.fetchedIndex();
+        UnaryOperator<byte[]> getItemKey = fetchedIndex == null ? null : fetchedIndex.getTableSchema()::encodeKeyOfItem;
         // Each difference can delete one stored row.
         int maxRows =
                 (int) Math.min(Integer.MAX_VALUE, (long) selection.maxRows() + writes.size() + pendingRows.size());
-        leader.store.scan(selection.range(), selection.descending(), maxRows, scanBytes, rows -> {
+        leader.store.scan(selection.range(), selection.descending(), maxRows, scanBytes, getItemKey, rows -> {
             onScanEnd.run();
             if (!leader.isServing()) {
                 return;
@@ -197,8 +199,8 @@ final class RangeReader {
     private void inspectMarks(
             ShardRead read, Request.Range selection, int scanBytes, KeyRange inspectedKeys, Runnable freeSlot) {
         var marks = new MarkOutcomes(services, requests);
-        for (TailItems.Difference difference : items.listDifferences(read.leader, inspectedKeys)) {
-            if (difference.writeMark() instanceof Vote vote) {
+        for (MarkedRow row : new RangeTail(items, read.leader, selection.withKeys(inspectedKeys)).markedRows) {
+            if (row.mark() instanceof Vote vote) {
                 marks.addMark(new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), null));
             }
         }
@@ -238,7 +240,7 @@ final class RangeReader {
             });
         } else {
             Mark firstMark =
-                    items.findWriteMark(read.leader, pendingRows.getFirst().key());
+                    items.findWriteMark(read.leader, pendingRows.getFirst().markedKey());
             Mark oldMark = findOldMark(read.leader, pendingRows);
             if (!prefix.rows().isEmpty() && (!selection.waitForMarks() || read.hasWaited() || oldMark != null)) {
                 completePage(read, selection, prefix);
@@ -255,7 +257,7 @@ final class RangeReader {
     /** Returns a mark whose coordinator is unlikely to answer soon, and for which a read must not keep a scan's slot. */
     private @Nullable Mark findOldMark(ShardLeader leader, List<PendingRow> pendingRows) {
         for (PendingRow row : pendingRows) {
-            Mark mark = items.findWriteMark(leader, row.key());
+            Mark mark = items.findWriteMark(leader, row.markedKey());
             if (mark != null && isOld(mark)) {
                 return mark;
             }

@@ -199,7 +199,7 @@ public final class ShardReader {
                         .anyMatch(key -> items.findWriteMark(leader, key) instanceof Vote vote
                                 && !read.returnedMarks.contains(vote)
                                 && vote.isDisclosed());
-            case Request.Range range -> rangeReader.hasWriteMark(leader, range.range());
+            case Request.Range range -> rangeReader.hasWriteMark(leader, range);
         };
     }
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
+import wold.item.KeyLayout;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
@@ -138,6 +139,7 @@ public final class AttemptScan {
             return;
         }
         List<String> items = ItemChange.decodeAll(new ByteReader(stored.vote().changes())).stream()
+                .filter(change -> !KeyLayout.isIndexEntry(change.key()))
                 .filter(ItemChange::isWrite)
                 .map(change -> formatKey.apply(change.key()))
                 .toList();

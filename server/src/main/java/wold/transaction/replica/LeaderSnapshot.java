@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.item.KeyLayout;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
@@ -94,7 +95,8 @@ public final class LeaderSnapshot {
         observeEpoch(epoch);
         if (epoch == state.epoch() && isCut() && voteIndex < state.phaseIndex()) {
             for (ItemChange change : changes) {
-                if (change.isWrite()) {
+                // A backup has no index entries, since a restore derives them.
+                if (change.isWrite() && !KeyLayout.isIndexEntry(change.key())) {
                     appendRow(change.key(), BeforeImages.EXCLUSION_VERSION, BeforeImages.ABSENT);
                 }
             }

@@ -411,7 +411,11 @@ public final class ShardState {
     private void dropTable(int tableId) {
         droppedTableIds.add(tableId);
         hiddenTables.removeTable(tableId);
-        store.discardRange(new KeyRange(KeyLayout.createBound(tableId, 0, 1), KeyLayout.createBound(tableId, 1, 1)));
+        for (int indexNumber = 0; indexNumber <= KeyLayout.MAX_INDEX_NUMBER; indexNumber++) {
+            int keySpaceId = KeyLayout.getKeySpaceId(tableId, indexNumber);
+            store.discardRange(
+                    new KeyRange(KeyLayout.createBound(keySpaceId, 0, 1), KeyLayout.createBound(keySpaceId, 1, 1)));
+        }
     }
 
     private static void writeEntry(ByteWriter writer, RetainedEntries.Entry entry) {

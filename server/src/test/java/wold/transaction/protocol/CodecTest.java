@@ -37,7 +37,13 @@ class CodecTest {
 
     private static final List<Message> MESSAGES = List.of(
             createCall(new Request.Submit(
-                    TOKEN, PAYLOAD, List.of(OPERATION, OPERATION), new long[] {0, 1L << 35}, List.of(), 43, CONTEXT)),
+                    TOKEN,
+                    PAYLOAD,
+                    List.of(new Operation(KEY, VALUE, VALUE), OPERATION),
+                    new long[] {0, 1L << 35},
+                    List.of(),
+                    43,
+                    CONTEXT)),
             createCall(new Request.Submit(
                     TOKEN,
                     PAYLOAD,

@@ -11,7 +11,9 @@ import wold.history.Condition;
 import wold.history.ItemState;
 import wold.history.Mutation;
 import wold.history.WriteRequest;
+import wold.item.IndexSchema;
 import wold.item.TableDefinition;
+import wold.simulation.IndexModel.IndexRead;
 import wold.simulation.ItemModel;
 import wold.simulation.RecordingClient;
 import wold.simulation.RecordingClient.Write;
@@ -75,6 +77,9 @@ public final class RandomWorkload {
         addOperation(1, 8, this::startItemRead);
         addOperation(0, 4, this::startRangeRead);
         addOperation(0, 4, this::startTokenCall);
+        if (!tables.getFirst().indexes().isEmpty()) {
+            addOperation(2, 10, this::startIndexRead);
+        }
     }
 
     public List<String> getKeys() {
@@ -241,6 +246,19 @@ public final class RandomWorkload {
                         : client.model.createPartitionRange(scheduler.drawElement(keys)),
                 !scanning && scheduler.random.nextBoolean(),
                 maxRows,
+                this::finishOperation);
+    }
+
+    private void startIndexRead(SimulatedLoop loop) {
+        int maxRows = scheduler.random.nextInt(1, keys.size() + 2);
+        String key = scheduler.drawElement(keys);
+        IndexSchema index = scheduler.drawElement(client.model.getSchema(key).getIndexes());
+        client.readIndex(
+                loop,
+                scheduler.random.nextBoolean()
+                        ? IndexRead.createScan(index, maxRows)
+                        : IndexRead.createQuery(
+                                index, key.substring(0, key.indexOf('/')), scheduler.random.nextBoolean(), maxRows),
                 this::finishOperation);
     }
 

@@ -7,6 +7,8 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -14,14 +16,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.history.Mutation;
+import wold.item.IndexSchema;
 import wold.item.KeyLayout;
+import wold.item.KeySchema;
 import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
+import wold.simulation.IndexModel;
+import wold.simulation.IndexModel.IndexRead;
 import wold.simulation.ItemModel;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.Scenario;
 import wold.simulation.Scheduler;
+import wold.simulation.SimulatedLoop;
 import wold.transaction.protocol.Result;
 
 /** Pages of a partition that always has pending rows. Times are virtual. */
@@ -65,6 +72,29 @@ class BusyRangeReadTest {
 
         for (int count = 0; count < 3; count++) {
             assertThat(readPage(range, true, 10, 800).rows()).isNotEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"by-balance", "by-sk", "by-lastWriteId"})
+    void readsFullIndexPagesDuringUpdates(String indexName) {
+        scenario.simulation.indexes = IndexModel.INDEXES;
+        TableDefinition indexed = scenario.simulation.createTable("indexed");
+        List<String> updatedKeys = IntStream.range(0, 100)
+                .mapToObj(index -> scenario.client.model.addKey(indexed, "indexed" + index % 5, index))
+                .toList();
+        scenario.commitWrite(SITE_A, scenario.createTransaction(updatedKeys.toArray(String[]::new)));
+        startWrites(IntStream.range(0, ROW_COUNT)
+                .mapToObj(index -> scenario.createTransaction(
+                        updatedKeys.get(2 * index % 100), updatedKeys.get((2 * index + 1) % 100)))
+                .toList());
+        IndexSchema index = new KeySchema(indexed).resolveIndex(indexName);
+
+        for (int count = 0; count < 5; count++) {
+            assertThat(readIndex(IndexRead.createQuery(index, "indexed0", true, 10), 400)
+                            .rows())
+                    .hasSize(10);
+            assertThat(readIndex(IndexRead.createScan(index, 100), 800).rows()).isNotEmpty();
         }
     }
 
@@ -177,13 +207,21 @@ class BusyRangeReadTest {
     }
 
     private Result.Page readPage(KeyRange range, boolean descending, int maxRows, int timeoutMillis) {
+        return awaitPage(
+                (loop, callback) -> scenario.client.readRange(loop, range, descending, maxRows, callback),
+                timeoutMillis);
+    }
+
+    private Result.Page readIndex(IndexRead read, int timeoutMillis) {
+        return awaitPage((loop, callback) -> scenario.client.readIndex(loop, read, callback), timeoutMillis);
+    }
+
+    private Result.Page awaitPage(BiConsumer<SimulatedLoop, Consumer<Result>> read, int timeoutMillis) {
         long startNanos = scheduler.getNanos();
         Result result = scenario.cluster.awaitResult(
                 () -> "no page",
                 callback -> scenario.cluster.connectClient(
-                        0,
-                        Scenario.selectSite(SITE_A),
-                        loop -> scenario.client.readRange(loop, range, descending, maxRows, callback)));
+                        0, Scenario.selectSite(SITE_A), loop -> read.accept(loop, callback)));
         assertThat(result).isInstanceOf(Result.Page.class);
         assertThat(scheduler.getNanos() - startNanos).isLessThan(timeoutMillis * MILLISECOND);
         return (Result.Page) result;

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
 import wold.api.SmallCluster;
 import wold.tools.cluster.LocalCluster;
@@ -75,6 +76,32 @@ class BackupRestoreTest extends BackupTestBase {
         Path altered = directory.resolve("altered");
         runBackup(altered, "--table accounts --table events").requireSuccess();
         assertThat(runExample(later, altered).requireFailure()).contains("event rows by 7", "1 mismatches");
+    }
+
+    @Test
+    void rebuildsLocalIndexes() {
+        client.callCluster("CreateTable", JsonFiles.MAPPER.readValue("""
+        {"TableName":"indexed",
+         "KeySchema":[{"AttributeName":"p","KeyType":"HASH"},{"AttributeName":"s","KeyType":"RANGE"}],
+         "AttributeDefinitions":[{"AttributeName":"p","AttributeType":"N"},
+           {"AttributeName":"s","AttributeType":"N"},{"AttributeName":"i","AttributeType":"N"}],
+         "LocalSecondaryIndexes":[{"IndexName":"by-i",
+           "KeySchema":[{"AttributeName":"p","KeyType":"HASH"},{"AttributeName":"i","KeyType":"RANGE"}],
+           "Projection":{"ProjectionType":"INCLUDE","NonKeyAttributes":["a"]}}]}
+        """, new TypeReference<Map<String, Object>>() {}));
+        Map<String, String> one = Map.of("N", "1");
+        client.callCluster(
+                "PutItem",
+                Map.of("TableName", "indexed", "Item", Map.of("p", one, "s", one, "i", one, "a", one, "b", one)));
+        Path backup = directory.resolve("backup");
+        runBackup(backup, "--table indexed").requireSuccess();
+
+        runRestore(backup, "--skip-token-wait --table indexed:indexed_copy").requireSuccess();
+
+        assertThat(client.callCluster("Scan", Map.of("TableName", "indexed_copy", "IndexName", "by-i"))
+                        .at("/Items/0")
+                        .propertyNames())
+                .containsExactlyInAnyOrder("p", "s", "i", "a");
     }
 
     @Test

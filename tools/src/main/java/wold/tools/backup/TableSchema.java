@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -44,6 +43,7 @@ record TableSchema(
         @JsonSetter(nulls = Nulls.SET) @Nullable Integer settingsVersion,
         @JsonSetter(nulls = Nulls.SET) @Nullable Map<String, JsonNode> options) {
     private static final List<String> OPTION_NAMES = List.of("InvocationIdRequired", "Tags", "WarmThroughput");
+    private static final String LOCAL_INDEXES = "LocalSecondaryIndexes";
     private static final String NOT_FOUND = "ResourceNotFoundException";
 
     static TableSchema createWithKeys(String name, List<KeyAttribute> keys) {
@@ -84,7 +84,14 @@ record TableSchema(
         if (table.path("WarmThroughput") instanceof ObjectNode throughput) {
             throughput.remove("Status");
         }
-        return OPTION_NAMES.stream().filter(table::has).collect(Collectors.toMap(option -> option, table::get));
+        Map<String, JsonNode> options = new HashMap<>();
+        OPTION_NAMES.stream().filter(table::has).forEach(option -> options.put(option, table.get(option)));
+        if (table.has(LOCAL_INDEXES)) {
+            table.get(LOCAL_INDEXES)
+                    .forEach(index -> ((ObjectNode) index).retain("IndexName", "KeySchema", "Projection"));
+            List.of(LOCAL_INDEXES, "AttributeDefinitions").forEach(option -> options.put(option, table.get(option)));
+        }
+        return options;
     }
 
     static List<String> listTableNames(ClusterClient cluster) {
@@ -116,6 +123,10 @@ record TableSchema(
                         .toList()));
         if (options != null) {
             options.forEach(request::putIfAbsent);
+            // These include the keys of the indexes.
+            request.compute(
+                    "AttributeDefinitions",
+                    (member, tableKeys) -> options.containsKey(member) ? options.get(member) : tableKeys);
         }
         cluster.callUnlessError("CreateTable", request, "ResourceInUseException");
     }

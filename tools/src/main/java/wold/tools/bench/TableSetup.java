@@ -21,7 +21,7 @@ public final class TableSetup {
     }
 
     /** Returns a CreateTable request for a table whose key attributes all have {@code attributeType}. */
-    private static Map<String, Object> describeSchema(String name, List<String> keyNames, String attributeType) {
+    public static Map<String, Object> describeSchema(String name, List<String> keyNames, String attributeType) {
         return Map.of(
                 "TableName",
                 name,
@@ -29,19 +29,41 @@ public final class TableSetup {
                 "PAY_PER_REQUEST",
                 "AttributeDefinitions",
                 keyNames.stream()
-                        .map(key -> Map.of("AttributeName", key, "AttributeType", attributeType))
+                        .map(key -> defineAttribute(key, attributeType))
                         .toList(),
                 "KeySchema",
-                IntStream.range(0, keyNames.size())
-                        .mapToObj(index ->
-                                Map.of("AttributeName", keyNames.get(index), "KeyType", index == 0 ? "HASH" : "RANGE"))
-                        .toList());
+                describeKeys(keyNames));
+    }
+
+    public static Map<String, String> defineAttribute(String name, String type) {
+        return Map.of("AttributeName", name, "AttributeType", type);
+    }
+
+    public static Map<String, Object> describeIndex(String name, List<String> keyNames, String projectionType) {
+        return Map.of(
+                "IndexName",
+                name,
+                "KeySchema",
+                describeKeys(keyNames),
+                "Projection",
+                Map.of("ProjectionType", projectionType));
+    }
+
+    private static List<Map<String, String>> describeKeys(List<String> keyNames) {
+        return IntStream.range(0, keyNames.size())
+                .mapToObj(
+                        index -> Map.of("AttributeName", keyNames.get(index), "KeyType", index == 0 ? "HASH" : "RANGE"))
+                .toList();
     }
 
     /** Does nothing if the table exists. */
     public static void createTable(BlockingClient client, String name, List<String> keyNames, String attributeType) {
-        Reply reply = client.sendWithRetries(
-                "CreateTable", BlockingClient.encodeRequest(describeSchema(name, keyNames, attributeType)));
+        createTable(client, describeSchema(name, keyNames, attributeType));
+    }
+
+    /** Does nothing if the table of {@code request} exists. */
+    public static void createTable(BlockingClient client, Map<String, Object> request) {
+        Reply reply = client.sendWithRetries("CreateTable", BlockingClient.encodeRequest(request));
         if (!reply.isError("ResourceInUseException")) {
             BlockingClient.requireSuccess("CreateTable", reply);
         }

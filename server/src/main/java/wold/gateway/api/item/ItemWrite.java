@@ -27,7 +27,7 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
             throw missingTable;
         }
         byte[] program = context.compiler().compileWrite(schema, action);
-        return new ItemWrite(schema, action, new Operation(action.encodeKey(schema), program));
+        return new ItemWrite(schema, action, Operation.bind(schema, action.encodeKey(schema), program));
     }
 
     static WriteAction createAction(WriteKind kind, Parameters parameters, int actionCount) {
@@ -61,7 +61,8 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
         return new RequestPatterns.Statement<>(
                 schema,
                 action.getAttributes(),
-                (key, variables) -> resultFactory.apply(new Operation(key, program.createProgram(variables, scratch))));
+                (key, variables) ->
+                        resultFactory.apply(Operation.bind(schema, key, program.createProgram(variables, scratch))));
     }
 
     /** Throws if {@code table} refuses writes whose resend could not be recognized. A restore loads it without that check. */

@@ -14,10 +14,12 @@ import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameter;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.Json;
+import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.KeySchemaException;
+import wold.item.KeySpace;
 import wold.item.ValidationException;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
@@ -37,7 +39,15 @@ public final class RangeRequest {
     private final Call call;
     private final Parameters parameters;
     private final KeySchema schema;
+    private final @Nullable IndexSchema index;
+
+    /** The index if there is one, and otherwise the table. */
+    private final KeySpace space;
+
     private final ReadPlan plan;
+
+    /** Whether the request names attributes that the index lacks, so that the rows must be whole items. */
+    private final boolean fetchesItems;
 
     /** The key attributes at which a page without items ends because of {@link #MAX_PAGE_SHARD_COUNT}. */
     private byte @Nullable [] pageEndAttributes;
@@ -47,12 +57,17 @@ public final class RangeRequest {
         this.parameters = parameters;
         checkSelect(parameters);
         schema = parameters.resolveReadTable(call.getContext());
-        plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
+        index = parameters.indexName == null ? null : schema.resolveIndex(parameters.indexName);
+        space = index == null ? schema : index;
+        plan = call.getContext().compiler().compileRead(space, parameters.getReadExpressions());
+        fetchesItems = index != null
+                && !index.projectsAllAttributes()
+                && (parameters.select == Parameters.Select.ALL_ATTRIBUTES || plan.needsItems(index));
     }
 
     private static void checkSelect(Parameters parameters) {
         Parameters.Select select = parameters.select;
-        if (select == Parameters.Select.ALL_PROJECTED_ATTRIBUTES) {
+        if (select == Parameters.Select.ALL_PROJECTED_ATTRIBUTES && parameters.indexName == null) {
             throw new ValidationException("ALL_PROJECTED_ATTRIBUTES can be used only when Querying using an IndexName");
         }
         if (select == Parameters.Select.SPECIFIC_ATTRIBUTES && parameters.projection == null) {
@@ -94,15 +109,16 @@ public final class RangeRequest {
                             + segment + " is not less than TotalSegments: " + segmentCount);
         }
         var request = new RangeRequest(call, parameters);
-        int tableId = request.schema.getTable().id();
+        int keySpaceId = request.space.getKeySpaceId();
         return request.prepareRead(new KeyRange(
-                KeyLayout.createBound(tableId, segment, segmentCount),
-                KeyLayout.createBound(tableId, segment + 1, segmentCount)));
+                KeyLayout.createBound(keySpaceId, segment, segmentCount),
+                KeyLayout.createBound(keySpaceId, segment + 1, segmentCount)));
     }
 
     private static Set<Parameter> listParameters(Parameter... specificParameters) {
         Set<Parameter> allowed = EnumSet.of(
                 Parameter.TABLE_NAME,
+                Parameter.INDEX_NAME,
                 Parameter.FILTER,
                 Parameter.PROJECTION,
                 Parameter.NAMES,
@@ -125,7 +141,12 @@ public final class RangeRequest {
         }
         KeyRange pageRange = limitShardCount(range);
         return () -> call.getDatabase()
-                .readRange(pageRange, !parameters.scanForward, parameters.limit, result -> handleResult(range, result));
+                .readRange(
+                        pageRange,
+                        !parameters.scanForward,
+                        parameters.limit,
+                        fetchesItems ? index : null,
+                        result -> handleResult(range, result));
     }
 
     private KeyRange limitShardCount(KeyRange range) {
@@ -135,8 +156,8 @@ public final class RangeRequest {
         }
         // At least one in 32 keys hashes to the second half of these shards.
         for (int number = 0; ; number++) {
-            byte[] attributes = schema.createNumericKey(number);
-            byte[] key = schema.encodeKey(attributes);
+            byte[] attributes = space.createNumericKey(number);
+            byte[] key = space.encodeKey(attributes);
             int partIndex = shards.getPartIndex(shards.table().getShardOfKey(key));
             if (partIndex < MAX_PAGE_SHARD_COUNT && partIndex >= MAX_PAGE_SHARD_COUNT / 2) {
                 pageEndAttributes = attributes;
@@ -148,7 +169,7 @@ public final class RangeRequest {
     private KeyRange narrowRange(KeyRange range, byte[] startAttributes) {
         byte[] startKey;
         try {
-            startKey = schema.encodeKey(startAttributes);
+            startKey = space.encodeKey(startAttributes);
         } catch (KeySchemaException e) {
             throw new ValidationException("The provided starting key is invalid: " + e.getMessage());
         }
@@ -200,18 +221,26 @@ public final class RangeRequest {
             Json.writeItemMember(
                     json,
                     "LastEvaluatedKey",
-                    schema.extractKeyAttributes(rows.get(scannedCount - 1).value()));
+                    space.extractKeyAttributes(rows.get(scannedCount - 1).value()));
         } else if (pageEndAttributes != null) {
             Json.writeItemMember(json, "LastEvaluatedKey", pageEndAttributes);
         }
         if (parameters.capacityDetail.isRequested()) {
-            int scannedBytes = rows.stream()
-                    .limit(scannedCount)
-                    .mapToInt(row -> Items.getSize(row.value()))
-                    .sum();
-            new ConsumedCapacity(parameters.capacityDetail)
-                    .addRead(schema, scannedBytes, parameters.consistentRead)
-                    .writeObject(json);
+            computeCapacity(rows.subList(0, scannedCount)).writeObject(json);
         }
+    }
+
+    private ConsumedCapacity computeCapacity(List<Row> scannedRows) {
+        var capacity = new ConsumedCapacity(parameters.capacityDetail);
+        int scannedBytes = 0;
+        for (Row row : scannedRows) {
+            scannedBytes += Items.getSize(index != null && fetchesItems ? index.projectItem(row.value()) : row.value());
+            if (fetchesItems) {
+                capacity.addItemRead(schema, row.value(), parameters.consistentRead);
+            }
+        }
+        return index == null
+                ? capacity.addRead(schema, scannedBytes, parameters.consistentRead)
+                : capacity.setIndexRead(index, scannedBytes, parameters.consistentRead);
     }
 }

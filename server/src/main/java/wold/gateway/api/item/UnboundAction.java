@@ -26,8 +26,8 @@ record UnboundAction(String tableName, byte[] program, byte @Nullable [] keyAttr
     /** Throws {@link wold.item.ValidationException} if the key does not fit {@code schema}. */
     Operation bindTo(KeySchema schema) {
         byte[] item = WritePrograms.findPutItem(program);
-        return new Operation(
-                item == null ? schema.encodeKey(getKeyAttributes()) : schema.encodeKeyOfItem(item), program);
+        return Operation.bind(
+                schema, item == null ? schema.encodeKey(getKeyAttributes()) : schema.encodeKeyOfItem(item), program);
     }
 
     /** Returns 0 unless {@code program} is a put, whose key must fit {@code schema}. */

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.item.KeySchema;
 
@@ -18,6 +19,11 @@ public final class ConsumedCapacity {
     private final @Nullable String transactionUnitsName;
 
     private final Map<String, Double> unitsByTable = new LinkedHashMap<>();
+
+    /** The index that a Query or Scan has read, and its share of the table's units. */
+    private @Nullable String indexName;
+
+    private double indexUnits;
 
     /** The values of ReturnConsumedCapacity. */
     public enum Detail {
@@ -53,7 +59,17 @@ public final class ConsumedCapacity {
     }
 
     public ConsumedCapacity addRead(KeySchema schema, int byteCount, boolean isConsistent) {
-        return addUnits(schema, Math.max(1, Math.ceilDiv(byteCount, READ_UNIT_BYTES)) * (isConsistent ? 1 : 0.5));
+        return addUnits(schema, computeReadUnits(byteCount, isConsistent));
+    }
+
+    public ConsumedCapacity setIndexRead(IndexSchema index, int byteCount, boolean isConsistent) {
+        indexName = index.getDefinition().name();
+        indexUnits = computeReadUnits(byteCount, isConsistent);
+        return addUnits(index.getTableSchema(), indexUnits);
+    }
+
+    private static double computeReadUnits(int byteCount, boolean isConsistent) {
+        return Math.max(1, Math.ceilDiv(byteCount, READ_UNIT_BYTES)) * (isConsistent ? 1 : 0.5);
     }
 
     /** Adds {@code units}, or twice as many in a transaction. */
@@ -81,8 +97,15 @@ public final class ConsumedCapacity {
         unitsByTable.forEach((tableName, units) -> {
             writeUnits(json.writeStartObject().writeStringProperty("TableName", tableName), units);
             if (detail == Detail.INDEXES) {
-                writeUnits(json.writeObjectPropertyStart("Table"), units);
+                writeUnits(json.writeObjectPropertyStart("Table"), units - indexUnits);
                 json.writeEndObject();
+                if (indexName != null) {
+                    writeUnits(
+                            json.writeObjectPropertyStart("LocalSecondaryIndexes")
+                                    .writeObjectPropertyStart(indexName),
+                            indexUnits);
+                    json.writeEndObject().writeEndObject();
+                }
             }
             json.writeEndObject();
         });

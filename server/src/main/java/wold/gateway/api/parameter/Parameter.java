@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The members that item operations share. The expressions are adjacent, and so are the legacy parameters. */
 public enum Parameter {
     TABLE_NAME("TableName"),
+    INDEX_NAME("IndexName"),
     KEY("Key"),
     KEYS("Keys"),
     ITEM("Item"),

@@ -35,7 +35,7 @@ public final class Parameters {
 
     private static final ConsumedCapacity.Detail[] CAPACITY_DETAILS = ConsumedCapacity.Detail.values();
 
-    /** DynamoDB too reports no metrics for a table without a local secondary index. */
+    /** No metrics are reported, because an item collection has no size limit. */
     private static final Report[] METRICS_REPORTS = Report.values();
 
     public enum Select {
@@ -51,6 +51,7 @@ public final class Parameters {
     }
 
     public @Nullable String tableName;
+    public @Nullable String indexName;
 
     public byte @Nullable [] key;
 
@@ -147,6 +148,7 @@ public final class Parameters {
     private void readMember(JsonReader json, Parameter parameter) {
         switch (parameter) {
             case TABLE_NAME -> tableName = json.readSymbol();
+            case INDEX_NAME -> indexName = Tables.readIndexName(json);
             case KEY -> key = json.readAttributes();
             case KEYS -> keys = readList(json, MAX_KEY_COUNT, JsonReader::readAttributes);
             case ITEM -> item = json.readAttributes();

@@ -2,8 +2,8 @@ package wold.gateway.api.table;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.catalog.Catalog;
@@ -16,7 +16,6 @@ import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.item.ConflictMode;
 import wold.item.TableDefinition;
-import wold.item.TableDefinition.KeyAttribute;
 import wold.item.ValidationException;
 import wold.metadata.MapStatus;
 import wold.metadata.TableUpdate;
@@ -36,12 +35,13 @@ public final class TableRequests {
             TableDefinition cachedTable = call.getContext().catalog().getTable(name);
             if (cachedTable != null) {
                 // Overlaps the sample's round trip with that of the catalog's refresh.
-                sizes.estimateSize(cachedTable.id(), _ -> {});
+                sizes.estimateSizes(cachedTable, _ -> {});
             }
             readTable(
                     call,
                     name,
-                    table -> sizes.estimateSize(table.id(), size -> respondWithTable(call, "Table", table, size)));
+                    table ->
+                            sizes.estimateSizes(table, estimates -> respondWithTable(call, "Table", table, estimates)));
         };
     }
 
@@ -102,7 +102,7 @@ public final class TableRequests {
         }
         TableUpdate update = sharedSettings.createUpdate(settings.deletionProtected, settings.conflictMode);
         return () ->
-                updateTable(call, target, update, table -> respondWithTable(call, "TableDescription", table, null));
+                updateTable(call, target, update, table -> respondWithTable(call, "TableDescription", table, Map.of()));
     }
 
     public static Runnable prepareDelete(Call call) {
@@ -115,8 +115,9 @@ public final class TableRequests {
                         // A concurrent update may have cleared the protection after this call's read.
                         TableDefinition deleted = table.withSettings(
                                         false, table.timeToLiveAttribute(), table.conflictMode())
-                                .withState(table.id(), TableDefinition.State.DELETING);
-                        respondWithTable(call, "TableDescription", deleted, null);
+                                .withState(table.id(), TableDefinition.State.DELETING)
+                                .withIndexes(List.of());
+                        respondWithTable(call, "TableDescription", deleted, Map.of());
                     } else {
                         respondWithFailure(call, status, target.name());
                     }
@@ -189,12 +190,14 @@ public final class TableRequests {
                 "it has deletion protection. Disable that with UpdateTable first"));
     }
 
-    static void respondWithTable(Call call, String memberName, TableDefinition table, TableSizes.@Nullable Size size) {
+    static void respondWithTable(
+            Call call, String memberName, TableDefinition table, Map<Integer, TableSizes.Size> sizesByKeySpace) {
+        String tableArn = call.getContext().tables().formatArn(table.name());
         BigDecimal creationSeconds = BigDecimal.valueOf(table.creationMillis(), 3);
         call.respondWithObject(json -> {
             json.writeObjectPropertyStart(memberName)
                     .writeStringProperty("TableName", table.name())
-                    .writeStringProperty("TableArn", call.getContext().tables().formatArn(table.name()))
+                    .writeStringProperty("TableArn", tableArn)
                     .writeStringProperty(
                             "TableStatus",
                             switch (table.state()) {
@@ -207,13 +210,10 @@ public final class TableRequests {
                     .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected())
                     .writeStringProperty("ConflictMode", table.conflictMode().name())
                     .writeNumberProperty("SettingsVersion", table.history().settingsVersion());
-            writeKeys(json, table, "KeySchema", "KeyType", key -> key.equals(table.partitionKey()) ? "HASH" : "RANGE");
-            writeKeys(
-                    json,
-                    table,
-                    "AttributeDefinitions",
-                    "AttributeType",
-                    key -> key.type().name());
+            KeyDefinitions.writeRoles(json, table.listKeys(), 1);
+            KeyDefinitions.writeTypes(json, table);
+            IndexSpecification.writeIndexes(json, table, tableArn, sizesByKeySpace);
+            TableSizes.Size size = sizesByKeySpace.get(table.id());
             if (size != null) {
                 json.writeNumberProperty("ItemCount", size.itemCount())
                         .writeNumberProperty("TableSizeBytes", size.byteCount());
@@ -245,23 +245,5 @@ public final class TableRequests {
         json.writeObjectPropertyStart("TableClassSummary")
                 .writeStringProperty("TableClass", "STANDARD")
                 .writeEndObject();
-    }
-
-    private static void writeKeys(
-            JsonGenerator json,
-            TableDefinition table,
-            String listName,
-            String propertyName,
-            Function<KeyAttribute, String> property) {
-        KeyAttribute sortKey = table.sortKey();
-        json.writeArrayPropertyStart(listName);
-        for (KeyAttribute key :
-                sortKey == null ? List.of(table.partitionKey()) : List.of(table.partitionKey(), sortKey)) {
-            json.writeStartObject()
-                    .writeStringProperty("AttributeName", key.name())
-                    .writeStringProperty(propertyName, property.apply(key))
-                    .writeEndObject();
-        }
-        json.writeEndArray();
     }
 }

@@ -78,7 +78,8 @@ final class TableSettings {
                         UNLIMITED_THROUGHPUT);
             case "StreamSpecification" -> requireDisabled(json, name, "StreamEnabled", List.of("StreamViewType"));
             case "SSESpecification" -> requireDisabled(json, name, "Enabled", List.of("SSEType", "KMSMasterKeyId"));
-            // CreateTable reads its tags itself. Those of an existing table change through TagResource.
+            // CreateTable reads its tags and local indexes itself. The tags of an existing table change through
+            // TagResource.
             case "Tags",
                     "GlobalSecondaryIndexes",
                     "LocalSecondaryIndexes",

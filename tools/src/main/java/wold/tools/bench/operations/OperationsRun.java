@@ -31,6 +31,7 @@ public final class OperationsRun implements AutoCloseable {
     private final String namePrefix;
     private final SampleTable smallTable;
     private final SampleTable largeTable;
+    private final SampleTable indexedTable;
 
     /** Measures the throughput of an operation only if the name of its line contains a match of {@code lineFilter}. */
     public OperationsRun(Target target, String tablePrefix, Pattern lineFilter, ProgressPrinter progress) {
@@ -39,8 +40,9 @@ public final class OperationsRun implements AutoCloseable {
         this.progress = progress;
         client = target.getClient();
         namePrefix = tablePrefix + "bench_" + UUID.randomUUID().toString().substring(0, 8);
-        smallTable = new SampleTable(namePrefix + "_small", "small", 200_000, 100, 4);
-        largeTable = new SampleTable(namePrefix + "_large", "large", 10_000, 16_384, 25);
+        smallTable = new SampleTable(namePrefix + "_small", "small", 200_000, 100, 4, false);
+        indexedTable = new SampleTable(namePrefix + "_indexed", "indexed", 200_000, 100, 4, true);
+        largeTable = new SampleTable(namePrefix + "_large", "large", 10_000, 16_384, 25, false);
     }
 
     /** Each operation starts with a share of {@code clientCount}, which a {@link ClientCountController} then adjusts. */
@@ -48,6 +50,7 @@ public final class OperationsRun implements AutoCloseable {
         int largeClientCount = Math.ceilDiv(clientCount, LARGE_CLIENT_DIVISOR);
         progress.printLine("operations: filling the tables " + namePrefix + "_*");
         smallTable.fillTable(client, FILL_CONCURRENCY);
+        indexedTable.fillTable(client, FILL_CONCURRENCY);
         largeTable.fillTable(client, FILL_CONCURRENCY / LARGE_CLIENT_DIVISOR);
         ResourceMonitor monitor = target.createMonitor();
         // Discarded, so that the first operation does not pay for the fill's checkpoints and for compiling shared code.
@@ -58,6 +61,14 @@ public final class OperationsRun implements AutoCloseable {
                     monitor,
                     operation,
                     Math.ceilDiv(clientCount, smallTable.getRequestWeight(operation)),
+                    seconds);
+        }
+        for (Operation operation : indexedTable.listIndexOperations()) {
+            measureOperation(
+                    report,
+                    monitor,
+                    operation,
+                    Math.ceilDiv(clientCount, indexedTable.getRequestWeight(operation)),
                     seconds);
         }
         for (Operation operation : largeTable.listOperations()) {
@@ -148,7 +159,7 @@ public final class OperationsRun implements AutoCloseable {
 
     @Override
     public void close() {
-        for (SampleTable table : List.of(smallTable, largeTable)) {
+        for (SampleTable table : List.of(smallTable, indexedTable, largeTable)) {
             if (TableSetup.hasTable(client, table.name())) {
                 client.call("DeleteTable", Map.of("TableName", table.name()));
             }

@@ -1,12 +1,16 @@
 package wold.tools.bench.operations;
 
+import static wold.tools.bench.TableSetup.defineAttribute;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import wold.tools.bench.BenchException;
 import wold.tools.bench.Parallel;
@@ -18,13 +22,15 @@ import wold.tools.bench.operations.ClosedLoop.Operation;
  * A table of equally sized items, and every item operation on it.
  *
  * @param batchSize the items in each batch, transaction, Query page or Scan page; at most 25
+ * @param hasIndex whether the payload is the sort key of a local index, whose entry each put moves and no update touches
  */
-record SampleTable(String name, String size, int itemCount, int itemBytes, int batchSize) {
+record SampleTable(String name, String size, int itemCount, int itemBytes, int batchSize, boolean hasIndex) {
+    private static final String INDEX_NAME = "by-payload";
     private static final int PARTITION_ITEMS = 25;
     private static final int SEGMENT_COUNT = 64;
 
     void fillTable(BlockingClient client, int concurrency) {
-        TableSetup.createTable(client, name, List.of("pk", "sk"), "S");
+        TableSetup.createTable(client, describeSchema());
         Parallel.runTasks(itemCount / PARTITION_ITEMS, concurrency, partition -> {
             List<?> puts = LongStream.range(0, PARTITION_ITEMS)
                     .mapToObj(row -> createPutRequest(partition + row * (itemCount / PARTITION_ITEMS)))
@@ -93,6 +99,42 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
                                 "TransactItems", createBatch(number, index -> Map.of("Put", createItemRequest(index)))),
                         _ -> batchSize),
                 createDeletion());
+    }
+
+    /** Returns the reads of the index, and the operations on the table to compare with those of a table without one. */
+    List<Operation> listIndexOperations() {
+        Set<String> comparedNames = Set.of("Query", "PutItem", "UpdateItem", "TransactWriteItems");
+        return Stream.concat(
+                        Stream.of(
+                                createIndexQuery("entries", "ALL_PROJECTED_ATTRIBUTES"),
+                                createIndexQuery("fetch", "ALL_ATTRIBUTES")),
+                        listOperations().stream().filter(operation -> comparedNames.contains(operation.name())))
+                .toList();
+    }
+
+    private Operation createIndexQuery(String label, String select) {
+        return new Operation(
+                "Query",
+                size + "_" + label,
+                number -> {
+                    var request = new HashMap<>(createQuery(number));
+                    request.putAll(Map.of("IndexName", INDEX_NAME, "Select", select));
+                    return request;
+                },
+                response -> requireCount(response.path("Items").size(), batchSize));
+    }
+
+    private Map<String, Object> describeSchema() {
+        var request = new HashMap<>(TableSetup.describeSchema(name, List.of("pk", "sk"), "S"));
+        if (hasIndex) {
+            request.put(
+                    "AttributeDefinitions",
+                    List.of(defineAttribute("pk", "S"), defineAttribute("sk", "S"), defineAttribute("payload", "B")));
+            request.put(
+                    "LocalSecondaryIndexes",
+                    List.of(TableSetup.describeIndex(INDEX_NAME, List.of("pk", "payload"), "KEYS_ONLY")));
+        }
+        return request;
     }
 
     /** Deletions would empty any table within a second, so each one follows the PutItem of a new item. */
@@ -164,7 +206,7 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
                 Map.of(":one", Map.of("N", "1")));
     }
 
-    private Object createQuery(long index) {
+    private Map<String, Object> createQuery(long index) {
         return Map.of(
                 "TableName",
                 name,

@@ -1,0 +1,236 @@
+package wold.item;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
+import wold.item.IndexDefinition.Projection;
+import wold.item.KeySchema.Attribute;
+import wold.runtime.KeyRange;
+
+/**
+ * Derives the entries of one index from items. An entry's value is the projection of its item. Its key is the {@link KeyLayout}
+ * prefix, each partition key's payload after its varint length, and then the sort keys and the table's remaining keys, each escaped and
+ * terminated. So entries sort by their attributes in that order, and no two items share one.
+ */
+public final class IndexSchema implements KeySpace {
+    /** Follows each zero byte of a payload. Two zero bytes end the payload. */
+    private static final int ESCAPE = 0xFF;
+
+    private static final int TERMINATOR_BYTES = 2;
+
+    private final KeySchema table;
+    private final IndexDefinition definition;
+    private final List<Attribute> partitionKeys;
+    private final List<Attribute> sortKeys;
+    private final List<Attribute> rowKeys;
+
+    /** In the order of an item's members. Unused for {@link Projection#ALL}. */
+    private final List<Value> projectedNames;
+
+    IndexSchema(KeySchema table, IndexDefinition definition) {
+        this.table = table;
+        this.definition = definition;
+        partitionKeys = definition.partitionKeys().stream()
+                .map(KeySchema::createAttribute)
+                .toList();
+        sortKeys =
+                definition.sortKeys().stream().map(KeySchema::createAttribute).toList();
+        rowKeys = Stream.of(partitionKeys, sortKeys, table.getRowKeys())
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        projectedNames = Stream.concat(
+                        rowKeys.stream().map(Attribute::name),
+                        definition.includedAttributes().stream().map(Value::ofString))
+                .distinct()
+                .sorted(Value::comparePayload)
+                .toList();
+    }
+
+    public KeySchema getTableSchema() {
+        return table;
+    }
+
+    public IndexDefinition getDefinition() {
+        return definition;
+    }
+
+    @Override
+    public int getKeySpaceId() {
+        return KeyLayout.getKeySpaceId(table.getTable().id(), definition.number());
+    }
+
+    @Override
+    public List<Attribute> getPartitionKeys() {
+        return partitionKeys;
+    }
+
+    @Override
+    public List<Attribute> getSortKeys() {
+        return sortKeys;
+    }
+
+    @Override
+    public List<Attribute> getRowKeys() {
+        return rowKeys;
+    }
+
+    @Override
+    public boolean isKeyAttribute(Value name) {
+        return Stream.concat(partitionKeys.stream(), sortKeys.stream())
+                .anyMatch(key -> key.name().equals(name));
+    }
+
+    public boolean projectsAllAttributes() {
+        return definition.projection() == Projection.ALL;
+    }
+
+    public boolean projectsAttribute(Value name) {
+        return projectsAllAttributes() || projectedNames.contains(name);
+    }
+
+    /** Returns the key of the entry of {@code item}, or null if the item is absent or lacks a key attribute. */
+    public byte @Nullable [] findEntryKey(byte @Nullable [] item) {
+        if (item == null) {
+            return null;
+        }
+        Value map = Value.wrap(item);
+        List<Value> values = new ArrayList<>(rowKeys.size());
+        for (Attribute key : rowKeys) {
+            Value value = map.findMember(key.name());
+            if (value == null || value.getType() != key.type()) {
+                return null;
+            }
+            values.add(value);
+        }
+        return encodeValues(values).toByteArray();
+    }
+
+    /** Returns the value of the entry of {@code item}. */
+    public byte[] projectItem(byte[] item) {
+        if (projectsAllAttributes()) {
+            return item;
+        }
+        Value map = Value.wrap(item);
+        ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
+        for (Value name : projectedNames) {
+            Value value = map.findMember(name);
+            if (value != null) {
+                writer.writeValue(name).writeValue(value);
+            }
+        }
+        return writer.endSortedContainer().toByteArray();
+    }
+
+    /** Throws {@link ValidationException} if {@code item} has an invalid key of this index, or is too large together with its entry. */
+    public void checkItem(byte[] item) {
+        Value map = Value.wrap(item);
+        checkKeys(map, partitionKeys, KeySchema.MAX_PARTITION_KEY_BYTES);
+        checkKeys(map, sortKeys, KeySchema.MAX_SORT_KEY_BYTES);
+        if (2 * item.length > Items.MAX_ITEM_BYTES / Items.MAX_SIZE_RATIO && findEntryKey(item) != null) {
+            int byteCount = Items.getSize(item) + Items.getSize(projectItem(item));
+            if (byteCount > Items.MAX_ITEM_BYTES) {
+                throw new ValidationException(
+                        "%s: the item and its entry in the index %s have %d bytes together, and the limit is %d"
+                                .formatted(Items.ITEM_TOO_LARGE, definition.name(), byteCount, Items.MAX_ITEM_BYTES));
+            }
+        }
+    }
+
+    @Override
+    public byte[] encodeKey(byte[] keyAttributes) {
+        byte[] key = findEntryKey(keyAttributes);
+        if (key == null || Value.wrap(keyAttributes).countElements() != rowKeys.size()) {
+            throw KeySchema.createMismatchError();
+        }
+        var _ = table.encodeKeyOfItem(keyAttributes);
+        checkItem(keyAttributes);
+        return key;
+    }
+
+    @Override
+    public KeyRange createEqualRange(List<Value> values) {
+        return KeyRange.createForPrefix(encodeBound(values).toByteArray());
+    }
+
+    @Override
+    public KeyRange createPrefixRange(List<Value> values) {
+        ByteWriter key = encodeBound(values);
+        return KeyRange.createForPrefix(
+                key.truncate(key.getLength() - TERMINATOR_BYTES).toByteArray());
+    }
+
+    private ByteWriter encodeBound(List<Value> values) {
+        for (int index = 0; index < values.size(); index++) {
+            checkValue(
+                    rowKeys.get(index),
+                    values.get(index),
+                    index < partitionKeys.size() ? KeySchema.MAX_PARTITION_KEY_BYTES : KeySchema.MAX_SORT_KEY_BYTES);
+        }
+        return encodeValues(values);
+    }
+
+    /** {@code values} are those of the leading {@link #rowKeys}, and include all partition keys. */
+    private ByteWriter encodeValues(List<Value> values) {
+        ByteWriter key = new ByteWriter(96).writeInt(getKeySpaceId()).writeInt(0);
+        int hashedOffset = 0;
+        for (int index = 0; index < partitionKeys.size(); index++) {
+            Value value = values.get(index);
+            key.writeVarint(value.getPayloadLength());
+            // A single partition key hashes as in a table, so that a local index shares its items' shards.
+            hashedOffset = index == 0 ? key.getLength() : hashedOffset;
+            key.writeRaw(value.getArray(), value.getPayloadOffset(), value.getPayloadLength());
+        }
+        key.overwriteInt(
+                Integer.BYTES,
+                KeySchema.hashPartitionKey(key.getArray(), hashedOffset, key.getLength() - hashedOffset));
+        for (int index = partitionKeys.size(); index < values.size(); index++) {
+            Value value = values.get(index);
+            byte[] source = value.getArray();
+            for (int offset = value.getPayloadOffset(); offset < value.getEnd(); offset++) {
+                key.writeByte(source[offset]);
+                if (source[offset] == 0) {
+                    key.writeByte(ESCAPE);
+                }
+            }
+            key.writeByte(0).writeByte(0);
+        }
+        return key;
+    }
+
+    /** {@code maxBytes} limits the values of all {@code keys} together. */
+    private void checkKeys(Value item, List<Attribute> keys, int maxBytes) {
+        int remainingBytes = maxBytes;
+        for (Attribute key : keys) {
+            Value value = item.findMember(key.name());
+            if (value != null) {
+                checkValue(key, value, remainingBytes);
+                remainingBytes -= value.getPayloadLength();
+            }
+        }
+    }
+
+    private void checkValue(Attribute key, Value value, int maxBytes) {
+        if (value.getType() != key.type()) {
+            throw new KeySchemaException(ValidationException.INVALID_PARAMETER
+                    + "Type mismatch for Index Key %s Expected: %s Actual: %s IndexName: %s"
+                            .formatted(key.name().getString(), key.type(), value.getType(), definition.name()));
+        }
+        if (value.getPayloadLength() == 0) {
+            throw new ValidationException(
+                    ("One or more parameter values are not valid. A value specified for a secondary index key is not "
+                                    + "supported. The AttributeValue for a key attribute cannot contain an empty %s value. IndexName: %s, IndexKey: %s")
+                            .formatted(
+                                    key.type() == ValueType.S ? "string" : "binary",
+                                    definition.name(),
+                                    key.name().getString()));
+        }
+        if (value.getPayloadLength() > maxBytes) {
+            throw ValidationException.createForParameter(
+                    "Size limit exceeded for Index Key %s Actual Size: %d bytes Max Size: %d bytes IndexName: %s"
+                            .formatted(key.name().getString(), value.getPayloadLength(), maxBytes, definition.name()));
+        }
+    }
+}
