@@ -231,6 +231,7 @@ public final class Applier {
         if (entryCount == 0) {
             return;
         }
+        loop.appliedEntryCount.addAndGet(entryCount);
         // A reader in the young generation needs no write barrier when it is pointed at the log's array.
         ByteReader reader = new ByteReader(NO_BYTES);
         loop.appliedByteCount += log.getByteCount(appliedIndex, appliedIndex + entryCount);

@@ -167,9 +167,17 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         return loop.isLagging();
     }
 
-    /** Returns whether a leader waits for a sync of this loop's log. */
-    public boolean hasPendingAcknowledgements() {
-        return loop.unsyncedPositions.hasFollowerPositions();
+    /** Returns whether an acknowledgement of the node has recently advanced a commit index. */
+    public boolean completesQuorums(int nodeId) {
+        return loop.getPeer(nodeId).completesQuorums();
+    }
+
+    /** Does the work of {@link #flush} for the leader of one shard. */
+    public void flushShard(int shard) {
+        RaftGroup group = groupsByShard[shard];
+        if (group != null && group.getLeader() != null) {
+            group.getLeader().flush();
+        }
     }
 
     /** Writes and sends this iteration's urgent entries and confirmations. Call it before {@link LoopStorage#flush}. */
@@ -201,6 +209,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     public int getLeaderId(int shard) {
         RaftGroup group = groupsByShard[shard];
         return group == null ? PeerStatus.NO_NODE : group.getLeaderId();
+    }
+
+    /** Any thread may call it. */
+    public long getAppliedEntryCount() {
+        return loop.appliedEntryCount.get();
     }
 
     public RaftStatistics getStatistics() {

@@ -3,6 +3,7 @@ package wold.raft;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
@@ -104,6 +105,9 @@ public final class RaftLoop {
     public boolean isDiskFull;
 
     long logBytes;
+    /** Any thread may read it. */
+    final AtomicLong appliedEntryCount = new AtomicLong();
+
     public long electionCount;
     public long retransmissionCount;
     public long sentSnapshotCount;

@@ -117,6 +117,11 @@ public final class NodeStorage implements AutoCloseable {
         loops.get(loopIndex).prioritizeSync(onSynced);
     }
 
+    /** Flushes the loop's open batch if {@link #prioritizeSync} was called for it. */
+    public void flushPriorityBatch(int loopIndex) {
+        loops.get(loopIndex).flushPriorityBatch();
+    }
+
     public LoopStorage getLoopStorage(int loopIndex) {
         return loops.get(loopIndex);
     }

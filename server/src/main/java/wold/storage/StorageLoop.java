@@ -164,6 +164,12 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
         disk.log().endPause();
     }
 
+    void flushPriorityBatch() {
+        if (!priorityActions.isEmpty()) {
+            flush();
+        }
+    }
+
     void prioritizeSync(Runnable onSynced) {
         priorityActions.add(onSynced);
     }

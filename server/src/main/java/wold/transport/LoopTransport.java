@@ -153,6 +153,18 @@ public final class LoopTransport implements Outbox {
         }
     }
 
+    /** Sends only the frames with a message of {@link Outbox#PRIORITY_TYPE}, and those to other loops, which need no system call. */
+    public void flushPriorityFrames() {
+        siblingOutbox.flushFrames();
+        while (!priorityNodeIds.isEmpty()) {
+            peerOutbox.flushFrame(priorityNodeIds.iterator().nextValue());
+        }
+    }
+
+    public boolean expectsPriorityFrames() {
+        return transport.expectsPriorityFrames();
+    }
+
     /** Any thread may call it. */
     void postPeerFrame(int senderId, byte[] frame, boolean hasPriority) {
         if (inboxBytes.get() > maxInboxBytes) {

@@ -22,6 +22,7 @@ public final class Transport implements Network.Receiver {
     public static final int LOOPS_PER_LINK_THREAD = 3;
 
     static final int MAX_TRANSPORT_TYPE = 15;
+    private static final long PRIORITY_EXPECTATION_NANOS = 500_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
     private final List<LoopTransport> loops = new ArrayList<>();
@@ -33,6 +34,7 @@ public final class Transport implements Network.Receiver {
     private final Clock clock;
     private final int sharedFramesPerSecond;
     private final ClusterClock clusterClock;
+    private volatile long priorityEndNanos = Long.MIN_VALUE;
 
     /** Creates the transport for {@code contexts}, which holds every loop of the node in index order. */
     public Transport(List<LoopContext> contexts, Network network, TransportSettings settings) {
@@ -92,6 +94,11 @@ public final class Transport implements Network.Receiver {
         return detector.getDelayNanos(nodeId);
     }
 
+    /** Returns whether a priority frame has arrived recently. A hot item's votes follow each other. Any thread may call it. */
+    public boolean expectsPriorityFrames() {
+        return clock.getNanos() < priorityEndNanos;
+    }
+
     public TransportCounters getCounters() {
         return counters;
     }
@@ -107,6 +114,9 @@ public final class Transport implements Network.Receiver {
             return;
         }
         detector.recordFrame(senderId, frame);
+        if (parts.priorityLoopMask() != 0) {
+            priorityEndNanos = clock.getNanos() + PRIORITY_EXPECTATION_NANOS;
+        }
         byte[][] frameByLoop = parts.frameByLoop();
         for (int loopIndex = 0; loopIndex < frameByLoop.length; loopIndex++) {
             if (frameByLoop[loopIndex] != null) {

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.node.NodeLoop;
+import wold.runtime.PriorityTask;
 import wold.runtime.ResourceMeter;
 import wold.transaction.client.Database;
 import wold.transport.SharedLinks;
@@ -24,6 +25,7 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     private @Nullable SharedLinks links;
     private @Nullable SimulatedGateway gateway;
     private boolean iterationScheduled;
+    private long priorityDueNanos = Long.MAX_VALUE;
     private long tickDueNanos;
     private long chargedNanos;
     private long totalChargedNanos;
@@ -106,6 +108,9 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     public void execute(Runnable task) {
         tasks.add(task);
         scheduleIteration();
+        if (task instanceof PriorityTask && process.machine.periodNanos > 0) {
+            schedulePriorityIteration(0);
+        }
     }
 
     /**
@@ -131,7 +136,7 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     }
 
     private void scheduleIteration() {
-        if (!iterationScheduled && process.machine.maxIterationNanos == 0) {
+        if (!iterationScheduled && process.machine.maxIterationNanos == 0 && process.machine.periodNanos == 0) {
             iterationScheduled = true;
             process.scheduleTask(getBusyNanos() + scheduler.random.nextLong(settings.maxLoopDelayNanos()), () -> {
                 iterationScheduled = false;
@@ -140,6 +145,24 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
                 } else {
                     runTasks(tasks.size());
                     finishIteration();
+                }
+            });
+        }
+    }
+
+    private void schedulePriorityIteration(long delayNanos) {
+        if (delayNanos == Long.MAX_VALUE) {
+            return;
+        }
+        long dueNanos = scheduler.getNanos() + Math.max(delayNanos, getBusyNanos());
+        if (dueNanos < priorityDueNanos) {
+            priorityDueNanos = dueNanos;
+            process.scheduleTask(dueNanos - scheduler.getNanos(), () -> {
+                if (priorityDueNanos == dueNanos) {
+                    priorityDueNanos = Long.MAX_VALUE;
+                    runTasks(tasks.size());
+                    getNodeLoop().flushPriorityWork();
+                    schedulePriorityIteration(getNodeLoop().getPriorityDelayNanos());
                 }
             });
         }
@@ -155,6 +178,9 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
         }
         busyUntilNanos = scheduler.getNanos() + chargedNanos;
         chargedNanos = 0;
+        if (process.machine.periodNanos > 0) {
+            schedulePriorityIteration(getNodeLoop().getPriorityDelayNanos());
+        }
         if (getNodeLoop().getLoadControl().getQueue().hasRunnableWrites()) {
             scheduleIteration();
         }
@@ -184,7 +210,8 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
         long maxIterationNanos = process.machine.maxIterationNanos;
         startedTaskCount = maxIterationNanos == 0 ? Integer.MAX_VALUE : tasks.size();
         long delayNanos = maxIterationNanos == 0 ? 0 : scheduler.random.nextLong(maxIterationNanos);
-        scheduleTick(settings.tickNanos() + delayNanos);
+        long periodNanos = process.machine.periodNanos;
+        scheduleTick((periodNanos > 0 ? periodNanos : settings.tickNanos()) + delayNanos);
         tickDueNanos -= delayNanos;
     }
 

@@ -20,6 +20,11 @@ public record LoopTiming(
     /** A link thread has no timers, and is idle in a small cluster. */
     private static final long LINK_TICK_SLACK_NANOS = 20_000_000;
 
+    /** A node that tolerates lag shares a core, where each wake-up costs up to a millisecond. */
+    public boolean wakesForFrames() {
+        return toleratedLagNanos == 0;
+    }
+
     /** Every message waits for a link thread twice, so its period does not grow with the wait for a core. */
     public LoopTiming forLinkThread() {
         return new LoopTiming(minPeriodNanos, busyPeriodNanos, 0, 0, LINK_TICK_SLACK_NANOS, 0);

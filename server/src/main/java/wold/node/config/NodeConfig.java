@@ -24,6 +24,7 @@ public record NodeConfig(
         MasterKeySource masterKeySource,
         Resources resources,
         int loopPeriodMicros,
+        int batchPeriodMicros,
         boolean warmUp,
         @Nullable TlsFiles tls,
         List<Path> recoveryCaFiles) {
@@ -44,12 +45,14 @@ public record NodeConfig(
                             "loops",
                             "memory_mib",
                             "loop_period_micros",
+                            "batch_period_micros",
                             "warm_up",
                             "allow_plaintext",
                             "seeds",
                             "tls"))
             .toList();
     private static final int DEFAULT_LOOP_PERIOD_MICROS = 200;
+    private static final int DEFAULT_BATCH_PERIOD_MICROS = 8000;
 
     /** Throws {@code StartupException} if either file is wrong. */
     public static NodeConfig readFile(Path file) {
@@ -95,6 +98,7 @@ public record NodeConfig(
                 readMasterKeySource(table, file),
                 resources,
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
+                table.getInt("batch_period_micros", 0, 15_000, DEFAULT_BATCH_PERIOD_MICROS),
                 table.hasKey("warm_up")
                         ? table.getBoolean("warm_up")
                         : !self.gatewayOnly() && (resources.sharesCore() || resources.canAffordWarmUp(nodesPerMachine)),

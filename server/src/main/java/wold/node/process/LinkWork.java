@@ -2,6 +2,7 @@ package wold.node.process;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import wold.transport.SharedLinks;
+import wold.transport.Transport;
 
 /** What a link thread does besides reading its sockets: it sends the frames that the loops have posted. */
 final class LinkWork implements LoopThread.Work {
@@ -9,11 +10,13 @@ final class LinkWork implements LoopThread.Work {
     private static final int MIN_BUSY_FLUSHES_PER_SECOND = 100;
 
     private final AtomicInteger flushCount = new AtomicInteger();
+    private final Transport transport;
     private final SharedLinks links;
     private final LoopCycle cycle;
     private long lastFlushNanos = System.nanoTime();
 
-    LinkWork(SharedLinks links, LoopCycle cycle) {
+    LinkWork(Transport transport, SharedLinks links, LoopCycle cycle) {
+        this.transport = transport;
         this.links = links;
         this.cycle = cycle;
     }
@@ -34,6 +37,11 @@ final class LinkWork implements LoopThread.Work {
     @Override
     public long planNextIteration(long startNanos, long periodNanos) {
         return cycle.getLinkWakeNanos(startNanos, periodNanos);
+    }
+
+    @Override
+    public boolean expectsPriorityFrames() {
+        return transport.expectsPriorityFrames();
     }
 
     void flushFrames() {

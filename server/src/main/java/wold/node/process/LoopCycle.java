@@ -40,9 +40,8 @@ final class LoopCycle {
         outputStages.add(() -> executor.execute(priorityTask));
     }
 
-    /** A cycle is a third longer than the base period, which saves CPU at the same latency. */
     void updatePeriod(long basePeriodNanos, boolean hasBusyLinks) {
-        periodNanos = hasBusyLinks && basePeriodNanos >= MIN_BASE_PERIOD_NANOS ? basePeriodNanos * 4 / 3 : 0;
+        periodNanos = hasBusyLinks && basePeriodNanos >= MIN_BASE_PERIOD_NANOS ? basePeriodNanos : 0;
     }
 
     /** Returns how long after its previous run an output stage stops waiting for a late loop, or 0 without a cycle. */
@@ -68,15 +67,9 @@ final class LoopCycle {
         return wakeNanos;
     }
 
-    /** A link thread also reads in the middle of a cycle, for messages on the priority path. */
     long getLinkWakeNanos(long startNanos, long ownPeriodNanos) {
         long cycleNanos = periodNanos;
-        if (cycleNanos == 0) {
-            return startNanos + ownPeriodNanos;
-        }
-        long endNanos = findNextBoundary(startNanos, cycleNanos);
-        long middleNanos = endNanos - cycleNanos / 2;
-        return startNanos < middleNanos ? middleNanos : endNanos;
+        return cycleNanos == 0 ? startNanos + ownPeriodNanos : findNextBoundary(startNanos, cycleNanos);
     }
 
     private long findNextBoundary(long nanos, long cycleNanos) {

@@ -122,7 +122,7 @@ final class NodeFactory {
                     config.dataDirectory(),
                     config.getMarkerFile(),
                     encryption,
-                    () -> Math.max(basePeriod.getNanos(), cycle.getOutputTimeoutNanos()),
+                    () -> Math.max(basePeriod.getSyncNanos(), cycle.getOutputTimeoutNanos()),
                     errorHandler);
             ClusterIdFile.checkClusterId(storage.disk(), config.cluster().clusterId());
             // Any priority task ends the pause between two syncs.

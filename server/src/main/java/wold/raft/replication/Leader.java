@@ -381,8 +381,12 @@ public final class Leader {
             loop.unsyncedPositions.addLeaderPosition(group, index, batch);
         }
         boolean hasConfirmed = member.quorumRound > confirmedRound && advanceConfirmedRound();
-        if (member.quorumIndex > group.getCommitIndex()) {
+        long commitIndex = group.getCommitIndex();
+        if (member.quorumIndex > commitIndex) {
             advanceCommitIndex();
+            if (group.getCommitIndex() > commitIndex) {
+                member.peer.recordCompletedQuorum();
+            }
         }
         if (hasConfirmed) {
             answerLearnerQueries();

@@ -27,6 +27,7 @@ public final class Peer {
     private long changeNanos;
     private long incarnationNanos;
     private long useNanos;
+    private long quorumExpiryNanos;
     private long stampNanos;
     private long inFlightBytes;
 
@@ -51,6 +52,14 @@ public final class Peer {
 
     public void recordUse() {
         useNanos = loop.nowNanos;
+    }
+
+    void recordCompletedQuorum() {
+        quorumExpiryNanos = loop.nowNanos + loop.settings.heartbeatNanos() / 4;
+    }
+
+    public boolean completesQuorums() {
+        return loop.nowNanos < quorumExpiryNanos;
     }
 
     /** Equals the local loop count until an acknowledgement has stated the peer's. */

@@ -18,10 +18,6 @@ public final class UnsyncedPositions {
         });
     }
 
-    public boolean hasFollowerPositions() {
-        return !followerPositions.isEmpty();
-    }
-
     /** Calls {@link Follower#onEntriesSynced} after the sync of the last written batch, which must be outstanding. */
     void addFollowerPosition(RaftGroup group, long index, long leaderBatch) {
         followerPositions.addPosition(group.loop.syncQueue.getWrittenBatch(), group, index, leaderBatch);

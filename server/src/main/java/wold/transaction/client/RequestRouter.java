@@ -30,7 +30,7 @@ public final class RequestRouter {
     /** At this rate a loop iterates at least once per period, so polling is as prompt as a Watch and its answer. */
     private static final int MIN_NOTICES_PER_BUSY_TICK = 4;
 
-    private static final int MAX_TICK_MILLIS = 10;
+    private static final int MAX_TICK_MILLIS = 25;
     private static final int BLOCK_ID_BITS = 4;
 
     /** It is its own timer task. Ids are consecutive, so the table is walked in order. */

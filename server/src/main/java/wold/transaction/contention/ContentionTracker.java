@@ -34,17 +34,22 @@ public final class ContentionTracker {
     /** Fewer conflicts happen by chance, and a deferral would only delay the item's next writers. */
     private static final int MIN_HOT_CONFLICT_COUNT = 3;
 
-    private static final double DEFERRAL_GAIN = 0.125;
+    private static final double DEFERRAL_STEP_MILLIS = 0.5;
     /** A shorter deferral gains nothing (journal/retry-slots.md). */
     private static final double MIN_DEFERRAL_MILLIS = 2;
 
     private static final double MAX_DEFERRAL_MILLIS = 40;
-    /** The deferral is adjusted until a durable vote waits this long for its coordinator on average. */
-    private static final double TARGET_WAIT_MILLIS = 1;
-    /** One pause must not move the deferral by much. */
-    private static final double MAX_WAIT_SAMPLE_MILLIS = 10;
-    /** A writer is late only behind a longer backlog, and priority costs CPU (journal/priority-path.md). */
+    /** The deferral is adjusted until this share of the durable votes waits longer than {@link #TOLERATED_WAIT_NANOS} for a coordinator. A mean would follow pauses. */
+    private static final double TARGET_WAITING_SHARE = 0.04;
+
+    private static final long TOLERATED_WAIT_NANOS = 2_000_000;
+    /** A writer is late only behind a longer backlog, and a wake-up for a slot costs CPU (journal/two-paths.md). */
     private static final int MIN_BACKLOG_SLOT_COUNT = 3;
+
+    /** Receives the shards whose new entries should commit as soon as possible, at a cost in CPU. */
+    public interface PriorityListener {
+        void prioritizeEntries(int shard, boolean hasBacklog);
+    }
 
     /** An item that had a conflict at a participant of this loop. */
     public static final class Contention {
@@ -76,6 +81,7 @@ public final class ContentionTracker {
     private final Clock clock;
     private final HoldEstimate ordinaryHold = new HoldEstimate();
     private double targetDeferralMillis;
+    private PriorityListener priorityListener = (_, _) -> {};
 
     public ContentionTracker(TimerWheel timers, Clock clock, RandomGenerator random, int clientTimeoutMillis) {
         this.clientTimeoutMillis = clientTimeoutMillis;
@@ -98,10 +104,9 @@ public final class ContentionTracker {
         long nowNanos = clock.getNanos();
         (hotItem == null ? ordinaryHold : hotItem.hold).recordHold(markNanos, nowNanos);
         if (hotItem != null && hotItem.trackedMarkNanos == markNanos) {
-            double waitMillis = (nowNanos - Math.min(hotItem.durableNanos, nowNanos)) / 1e6;
-            double errorMillis = Math.min(waitMillis, MAX_WAIT_SAMPLE_MILLIS) - TARGET_WAIT_MILLIS;
+            double error = (hotItem.durableNanos < nowNanos - TOLERATED_WAIT_NANOS ? 1 : 0) - TARGET_WAITING_SHARE;
             targetDeferralMillis =
-                    Math.clamp(targetDeferralMillis + DEFERRAL_GAIN * errorMillis, 0, MAX_DEFERRAL_MILLIS);
+                    Math.clamp(targetDeferralMillis + DEFERRAL_STEP_MILLIS * error, 0, MAX_DEFERRAL_MILLIS);
         }
     }
 
@@ -136,9 +141,19 @@ public final class ContentionTracker {
         return Math.max(0, Math.round((dueMillis - nowMillis) * 1e6));
     }
 
-    /** Returns whether enough retries are scheduled for the item that its next vote should use the priority path. */
-    public boolean hasBacklog(Contention hotItem) {
-        return hotItem.schedule.countSlotsAfter(clock.getNanos() / 1e6) >= MIN_BACKLOG_SLOT_COUNT;
+    /** Returns whether so many slots will be outstanding in {@code delayNanos} that the item has no idle time to spare. */
+    public boolean hasBacklog(Contention hotItem, long delayNanos) {
+        // The slot at which a deferral ends counts too.
+        return hotItem.schedule.countSlotsAfter((clock.getNanos() + delayNanos) / 1e6 - 1) >= MIN_BACKLOG_SLOT_COUNT;
+    }
+
+    public void setPriorityListener(PriorityListener listener) {
+        priorityListener = listener;
+    }
+
+    /** A new vote in the log of {@code shard} has marked {@code hotItem}. */
+    public void requestPriority(int shard, Contention hotItem) {
+        priorityListener.prioritizeEntries(shard, hasBacklog(hotItem, 0));
     }
 
     private double getPlannedDeferralMillis() {

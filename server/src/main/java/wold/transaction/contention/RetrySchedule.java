@@ -15,10 +15,8 @@ final class RetrySchedule {
     private static final double MARGIN_PER_JITTER = 2.5;
 
     private static final double MAX_JITTER_MARGIN_MILLIS = 3;
-    /** A deferral is up to two in-site round trips, and the jitter of a retry's arrival grows with that. */
-    private static final double MARGIN_PER_DEFERRAL = 0.25;
-    /** A writer that is late anyway leaves the item to timely ones for this many holds (journal/retry-jitter.md). */
-    private static final int LATE_WRITER_HOLD_COUNT = 8;
+    /** A writer that is late anyway leaves the item to timely ones for this many holds (journal/two-paths.md). */
+    private static final int LATE_WRITER_HOLD_COUNT = 16;
 
     /** {@code deadlineMillis} is the last time at which the writer can take the item and finish within its timeout. */
     private record Slot(double timeMillis, int writerId, double deadlineMillis) {
@@ -37,9 +35,7 @@ final class RetrySchedule {
     /** Returns the time of the writer's slot, or NaN if the schedule is full. */
     double assignSlot(Conflict conflict, HoldEstimate.Hold hold, double deferralMillis) {
         double deadlineMillis = removeDueSlots(conflict, hold.meanMillis() + 2 * deferralMillis);
-        double marginMillis = Math.max(
-                Math.min(MARGIN_PER_JITTER * hold.jitterMillis(), MAX_JITTER_MARGIN_MILLIS),
-                MARGIN_PER_DEFERRAL * deferralMillis);
+        double marginMillis = Math.min(MARGIN_PER_JITTER * hold.jitterMillis(), MAX_JITTER_MARGIN_MILLIS);
         // The retry latency is a median, so a retry can arrive slightly earlier.
         double earliestMillis = conflict.nowMillis + conflict.travelMillis - hold.jitterMillis();
         double timeMillis = findSlotTime(conflict, hold, marginMillis, earliestMillis, deadlineMillis);

@@ -2,7 +2,6 @@ package wold.transaction.loop;
 
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.LongUnaryOperator;
 import wold.codec.ByteWriter;
 import wold.ledger.LedgerPagePool;
@@ -50,8 +49,6 @@ public final class LoopServices {
 
     /** Its timeouts follow the measured round trip in a cluster with relays. */
     public TransactionSettings settings;
-
-    public IntConsumer priorityPath = _ -> {};
 
     /** Takes an encoded command for the cluster map, and the receiver of its encoded reply. */
     public BiConsumer<byte[], Consumer<byte[]>> mapCommandHandler = (_, _) -> {};

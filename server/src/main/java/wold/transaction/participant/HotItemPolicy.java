@@ -75,7 +75,7 @@ final class HotItemPolicy {
         }
         services.memory.reserveWrite(requestBytes);
         long arrivalNanos = services.markClock.getNanos();
-        services.deferrals.addPrepare(delayNanos, () -> {
+        services.deferrals.addPrepare(delayNanos, services.contention.hasBacklog(hotItem, delayNanos), () -> {
             services.memory.releaseWrite(requestBytes);
             deferralMillis = (services.markClock.getNanos() - arrivalNanos) / 1e6;
             evaluate.run();
@@ -108,8 +108,8 @@ final class HotItemPolicy {
             Contention markedItem = Objects.requireNonNull(vote.hotItem);
             vote.leader.awaitCommit(vote.index, services.contention.trackMark(markedItem, vote.createdNanos));
         }
-        if (vote.hotItem != null && vote.isPending() && services.contention.hasBacklog(vote.hotItem)) {
-            services.priorityPath.accept(vote.leader.shard);
+        if (vote.hotItem != null && vote.isPending()) {
+            services.contention.requestPriority(vote.leader.shard, vote.hotItem);
             services.reachFaultPoint("participant.afterPriorityRequest");
         }
         for (int index = 0; index < vote.reasons.size(); index++) {

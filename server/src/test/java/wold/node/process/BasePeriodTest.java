@@ -7,12 +7,36 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wold.node.config.LoopTiming;
 
 class BasePeriodTest {
+    private static final long BATCH_PERIOD_NANOS = 8_000_000;
+
+    @ParameterizedTest
+    @CsvSource({
+        "20000, 0, 0.2, true, 200",
+        "45000, 0, 0.2, true, 1264",
+        "90000, 0.1, 0.2, true, 8000",
+        "90000, 0.1, 0.2, false, 12000",
+        "90000, 0.5, 0.2, true, 4000",
+        "90000, 0.5, 0.95, true, 8000"
+    })
+    void followsTheEntryRateAndShrinksForABacklogWhileCoresAreSpare(
+            long entryRate, double backlogShare, double utilization, boolean hasLeaders, long expectedMicros) {
+        var period = new BasePeriod(new LoopTiming(200_000, 3_000_000, 0, 0, 0, 0), BATCH_PERIOD_NANOS);
+        for (int second = 1; second <= 3; second++) {
+            period.recordLoad(second * entryRate, backlogShare);
+            period.recordUtilization(utilization, hasLeaders, false);
+        }
+
+        assertThat(period.getNanos() / 1000).isEqualTo(expectedMicros);
+    }
+
     @Test
     void growsWhileCoresAreBusyAndIgnoresItsOwnSaving() {
-        BasePeriod period = new BasePeriod(new LoopTiming(400_000, 3_000_000, 0, 0, 0, 0));
+        BasePeriod period = new BasePeriod(new LoopTiming(400_000, 3_000_000, 0, 0, 0, 0), BATCH_PERIOD_NANOS);
         assertThat(settlePeriod(period, 0.7)).isEqualTo(400_000);
         assertThat(settlePeriod(period, 0.95)).isEqualTo(3_000_000);
         assertThat(settlePeriod(period, 0.5)).isEqualTo(3_000_000);
@@ -21,7 +45,7 @@ class BasePeriodTest {
 
     @Test
     void hasALongerMinimumWithoutLeaders() {
-        BasePeriod period = new BasePeriod(new LoopTiming(200_000, 3_000_000, 0, 0, 0, 0));
+        BasePeriod period = new BasePeriod(new LoopTiming(200_000, 3_000_000, 0, 0, 0, 0), BATCH_PERIOD_NANOS);
         assertThat(settlePeriod(period, 0.1, false, false)).isEqualTo(600_000);
         assertThat(settlePeriod(period, 0.1, false, true)).isEqualTo(200_000);
         assertThat(settlePeriod(period, 0.1, true, false)).isEqualTo(200_000);
@@ -29,7 +53,7 @@ class BasePeriodTest {
 
     @Test
     void growsAtALowerUtilizationWithBusyLinks() {
-        BasePeriod period = new BasePeriod(new LoopTiming(200_000, 3_000_000, 0, 0, 0, 0));
+        BasePeriod period = new BasePeriod(new LoopTiming(200_000, 3_000_000, 0, 0, 0, 0), BATCH_PERIOD_NANOS);
         assertThat(settlePeriod(period, 0.75, true, false)).isEqualTo(200_000);
         assertThat(settlePeriod(period, 0.75, true, true)).isEqualTo(3_000_000);
         assertThat(settlePeriod(period, 0.43, true, true)).isEqualTo(3_000_000);
@@ -37,9 +61,10 @@ class BasePeriodTest {
 
     @Test
     void keepsAConfiguredPeriodOfZeroOrAboveTheBusyPeriod() {
-        assertThat(settlePeriod(new BasePeriod(new LoopTiming(0, 3_000_000, 0, 0, 0, 0)), 1))
+        assertThat(settlePeriod(new BasePeriod(new LoopTiming(0, 3_000_000, 0, 0, 0, 0), BATCH_PERIOD_NANOS), 1))
                 .isZero();
-        assertThat(settlePeriod(new BasePeriod(new LoopTiming(5_000_000, 3_000_000, 0, 0, 0, 0)), 1))
+        assertThat(settlePeriod(
+                        new BasePeriod(new LoopTiming(5_000_000, 3_000_000, 0, 0, 0, 0), BATCH_PERIOD_NANOS), 1))
                 .isEqualTo(5_000_000);
     }
 

@@ -16,12 +16,12 @@ class LoopCycleTest {
     @BeforeEach
     void startCycle() {
         cycle.addOutputStage(Runnable::run, () -> outputCount++);
-        cycle.updatePeriod(BASE_PERIOD_NANOS, true);
+        cycle.updatePeriod(4_000_000, true);
     }
 
     @Test
     void startsAllLoopsJustAfterTheLinksAreRead() {
-        assertThat(cycle.getLinkWakeNanos(40_100_000, 750_000)).isEqualTo(42_000_000);
+        assertThat(cycle.getLinkWakeNanos(40_100_000, 750_000)).isEqualTo(44_000_000);
         assertThat(cycle.getLinkWakeNanos(42_100_000, 750_000)).isEqualTo(44_000_000);
         assertThat(finishIteration(0, 40_400_000)).isEqualTo(44_300_000);
         assertThat(finishIteration(1, 44_200_000)).isEqualTo(44_300_000);

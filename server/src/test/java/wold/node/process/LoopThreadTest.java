@@ -5,17 +5,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import wold.node.config.LoopTiming;
+import wold.runtime.PriorityTask;
 
 class LoopThreadTest {
     private static final long PERIOD_NANOS = MILLISECONDS.toNanos(10);
     private static final int TASK_COUNT = 100;
 
     @Test
-    void runsAwaitedTasksBetweenThePollsOfALongPeriod() throws Exception {
+    void runsPriorityTasksBetweenTheIterationsOfALongPeriod() throws Exception {
         var loop = new LoopThread("loop-0", new LoopTiming(PERIOD_NANOS, 0, 0, 0, 0, 0), () -> PERIOD_NANOS);
-        loop.start(new AwaitingWork());
+        loop.start(new ListeningWork());
         try {
             // Back-to-back tasks make the loop pace itself after 32 periods.
             while (!loop.isPacing()) {
@@ -23,7 +25,7 @@ class LoopThreadTest {
             }
             long firstIterationCount = loop.getIterationCount();
             for (int i = 0; i < TASK_COUNT; i++) {
-                runTask(loop);
+                runTask(task -> loop.execute(new PriorityTask(task)));
             }
             assertThat(loop.getIterationCount() - firstIterationCount).isLessThan(TASK_COUNT - 1);
         } finally {
@@ -44,7 +46,7 @@ class LoopThreadTest {
                 },
                 loop);
         var secondIteration = CompletableFuture.supplyAsync(loop::getIterationCount, loop);
-        loop.start(new AwaitingWork());
+        loop.start(new ListeningWork());
         try {
             assertThat(secondIteration.get(10, SECONDS)).isGreaterThan(firstIteration.get());
         } finally {
@@ -52,11 +54,11 @@ class LoopThreadTest {
         }
     }
 
-    private static void runTask(LoopThread loop) throws Exception {
+    private static void runTask(Executor loop) throws Exception {
         CompletableFuture.runAsync(() -> {}, loop).get(10, SECONDS);
     }
 
-    private static final class AwaitingWork implements LoopThread.Work {
+    private static final class ListeningWork implements LoopThread.Work {
         @Override
         public void start() {}
 
@@ -67,7 +69,7 @@ class LoopThreadTest {
         public void finishIteration() {}
 
         @Override
-        public boolean isAwaitingTask() {
+        public boolean expectsPriorityFrames() {
             return true;
         }
     }

@@ -58,7 +58,7 @@ class ContentionTrackerTest {
             clock.nowNanos += delayMillis * MILLISECOND_NANOS;
             delayMillis = assignSlot(1, 42);
         }
-        assertThat(delayMillis).isEqualTo(41 + 8 * 42 + 11);
+        assertThat(delayMillis).isEqualTo(41 + 16 * 42 + 11);
         assertThat(assignSlot(2, 42)).isEqualTo(45);
     }
 
@@ -137,15 +137,15 @@ class ContentionTrackerTest {
         recordHold(42);
         IntStream.rangeClosed(1, 3).forEach(writerId -> assignSlot(writerId, 42));
         var hotItem = tracker.findHotItem(KEY);
-        assertThat(tracker.hasBacklog(hotItem)).isTrue();
+        assertThat(tracker.hasBacklog(hotItem, 0)).isTrue();
 
         clock.nowNanos += 400 * MILLISECOND_NANOS;
-        assertThat(tracker.hasBacklog(hotItem)).isFalse();
+        assertThat(tracker.hasBacklog(hotItem, 0)).isFalse();
     }
 
     @Test
     void defersUntilDurableVotesHardlyWaitForTheirCoordinators() {
-        var hotItem = createDeferredItem(17);
+        var hotItem = createDeferredItem(18);
 
         assertThat(computeDeferralMillis(hotItem, 1, OptionalLong.empty())).isEqualTo(16);
         assertThat(computeDeferralMillis(createDeferredItem(0), 1, OptionalLong.empty()))
@@ -154,7 +154,7 @@ class ContentionTrackerTest {
 
     @Test
     void rejectsAtOnceIfTheMarkOutlastsTheDeferral() {
-        var hotItem = createDeferredItem(17);
+        var hotItem = createDeferredItem(18);
 
         assertThat(computeDeferralMillis(hotItem, 1, OptionalLong.of(clock.nowNanos - 20 * MILLISECOND_NANOS)))
                 .isZero();
@@ -164,7 +164,7 @@ class ContentionTrackerTest {
 
     @Test
     void evaluatesARetryAtItsSlotWhetherItArrivesEarlyOrLate() {
-        var hotItem = createDeferredItem(17);
+        var hotItem = createDeferredItem(18);
         int delayMillis = assignSlot(1, 0);
 
         clock.nowNanos += (delayMillis - 7) * MILLISECOND_NANOS;
@@ -179,7 +179,7 @@ class ContentionTrackerTest {
     private ContentionTracker.Contention createDeferredItem(int lagMillis) {
         assignSlots(3, 0);
         var hotItem = tracker.findHotItem(KEY);
-        for (int holdCount = 0; holdCount < 200; holdCount++) {
+        for (int holdCount = 0; holdCount < 1_000; holdCount++) {
             long deferralNanos = tracker.computeDeferralNanos(hotItem, 1, OptionalLong.empty());
             long markNanos = clock.nowNanos;
             Runnable recordDurable = tracker.trackMark(hotItem, markNanos);
