@@ -62,8 +62,10 @@ final class SeedRunner {
         if (seed % 3 == 0) {
             cluster.keyRotationMillis = 2000L << Math.floorMod(seed, 4);
         }
-        if (seed % 5 == 0) { cluster.machines.forEach(machine -> machine.periodNanos = settings.tickNanos()); }
-cluster.network.hasDuplicates = plan.hasDuplicates();
+        if (seed % 5 == 0) {
+            cluster.machines.forEach(machine -> machine.periodNanos = settings.tickNanos());
+        }
+        cluster.network.hasDuplicates = plan.hasDuplicates();
         cluster.network.inSiteDelayNanos = scheduler.drawElement(List.of(0L, 0L, 0L, 2L, 8L)) * Scheduler.MILLISECOND;
     }
 

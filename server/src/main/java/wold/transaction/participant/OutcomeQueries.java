@@ -3,6 +3,8 @@ package wold.transaction.participant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import wold.runtime.PeerStatus;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
@@ -26,8 +28,8 @@ final class OutcomeQueries {
         private final ArrayDeque<Writer> writers = new ArrayDeque<>();
         private int lastQueryId;
 
-        /** Once set, writers are rejected without a query. */
-        private boolean hasTimedOut;
+        /** The node to which a query has timed out. Writers are rejected without another while it is the coordinator. */
+        private @Nullable Integer silentCoordinatorId;
     }
 
     private final LoopServices services;
@@ -93,7 +95,7 @@ final class OutcomeQueries {
         long roundTripMillis = 2 * services.router.getSiteDelayNanos(coordinatorId) / 1_000_000;
         services.timers.scheduleTask(roundTripMillis + TIMEOUT_MILLIS, () -> {
             if (hasWriter(state, query.queryId())) {
-                state.hasTimedOut = true;
+                state.silentCoordinatorId = coordinatorId;
                 resumeWriters(state, state.lastQueryId);
             }
         });
@@ -144,7 +146,9 @@ final class OutcomeQueries {
     }
 
     private boolean needsQuery(Vote vote, long sendNanos) {
-        return (vote.queries == null || !vote.queries.hasTimedOut)
+        return (vote.queries == null
+                        || !Objects.equals(
+                                vote.queries.silentCoordinatorId, services.router.getTarget(vote.attemptShard)))
                 && mayBeReportedBy(vote, sendNanos)
                 && !hasCoordinatorFailed(vote);
     }
