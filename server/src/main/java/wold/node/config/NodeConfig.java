@@ -118,6 +118,7 @@ public record NodeConfig(
                 masterKeySource,
                 newResources,
                 loopPeriodMicros,
+                batchPeriodMicros,
                 warmUp,
                 tls,
                 recoveryCaFiles);
