@@ -47,7 +47,7 @@ public class CompareBuilds {
         List<URL> urls = new ArrayList<>();
         for (String element : classPath.split(":")) urls.add(Path.of(element).toUri().toURL());
         Class<?> type = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())
-                .loadClass("wold.transaction.CommitCpuBenchmark");
+                .loadClass("wold.benchmark.CommitCpuBenchmark");
         return new Build(makeAccessible(type.getDeclaredConstructor()).newInstance(),
                 makeAccessible(type.getDeclaredMethod("runStep")), new double[2][MEASURED_ROUNDS]);
     }

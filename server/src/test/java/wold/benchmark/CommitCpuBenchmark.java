@@ -1,5 +1,7 @@
 package wold.benchmark;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,6 +58,7 @@ final class CommitCpuBenchmark {
     private static final int REPORT_COUNT = Integer.getInteger("reportCount", 30);
     private static final int ONE_WAY_MILLIS = 20;
     private static final int LEADER_ID = 1;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int CACHE_LINE_BYTES = 64;
 
     private record Frame(long dueMillis, int senderId, byte[] bytes) {}
@@ -113,9 +116,9 @@ final class CommitCpuBenchmark {
                     transactions.add(createOperations());
                 }
             }
-            long startNanos = System.nanoTime();
+            long startNanos = THREADS.getCurrentThreadCpuTime();
             node.runIteration(transactions);
-            node.busyNanos += System.nanoTime() - startNanos;
+            node.busyNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
         }
     }
 

@@ -11,9 +11,7 @@ import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.ledger.RecordOrigin;
 import wold.runtime.Invariants;
-import wold.runtime.PeerStatus;
 import wold.time.TimestampClock;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
@@ -45,63 +43,27 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         FINALIZING
     }
 
-    /** One participant. */
-    static final class Part {
-        final int shard;
-
-        long voteTerm;
-        /** 0 while there is no vote. */
-        long voteIndex;
-        /** The snapshot epoch that was reported with the vote. */
-        int epoch;
-        /** That of the vote, or the commit timestamp if an earlier leader appended the Decision. */
-        long timestamp;
-        /** That of the vote. If an earlier leader appended the Decision, the first part has the sum. */
-        int recordCount;
-        /** Empty for a yes vote. */
-        List<Reason> reasons = List.of();
-
-        List<Integer> writeUnits = List.of();
-        /** Whether the vote is durable. In recovery: whether Query is answered, which makes the absence of one durable too. */
-        boolean voteDurable;
-
-        boolean finalizeAcknowledged;
-        /** Whether its Prepare waits for the tentative vote of an earlier participant with a hot item. */
-        boolean awaitsEarlierVote;
-        /** Whether its request to be the last agent was declined. */
-        boolean delegationDeclined;
-        /** Whether it is prepared after the others, and gets a ConditionalCommit if its vote is the last one missing. */
-        boolean hot;
-        /** The size of its items that the coordinator has accepted; see {@link Message.Prepare}. */
-        int allowedBytes;
-
-        int lastTargetId = PeerStatus.NO_NODE;
-        long lastSendMillis;
-
-        Part(int shard) {
-            this.shard = shard;
-        }
-
-        long prefetchFields() {
-            return voteTerm + shard + reasons.size();
-        }
-
-        @Nullable
-        Position getVoteId() {
-            return voteIndex == 0 ? null : new Position(shard, voteTerm, voteIndex);
-        }
-
-        /** Records where and when {@code message} was sent, for the {@link wold.transaction.loop.ResendPolicy}. */
-        void sendMessage(LoopServices services, Message message) {
-            lastTargetId = services.sender.sendToShard(shard, message);
-            lastSendMillis = services.timers.getNowMillis();
-        }
-
-        void setVoteId(@Nullable Position voteId) {
-            voteTerm = voteId == null ? 0 : voteId.term();
-            voteIndex = voteId == null ? 0 : voteId.index();
-        }
+    /**
+     * The outcomes that the messages sent so far still permit.
+     *
+     * <pre>
+     * OPEN -> RELEASED -> CANCELLING
+     * OPEN -> NOTIFIED -> DELEGATED -> CANCELLING, where one of the two middle states can be skipped
+     * </pre>
+     */
+    private enum Commitment {
+        OPEN,
+        /** A Release was sent, so the attempt never commits. It can still time out. */
+        RELEASED,
+        /** A notice has promised a commit if certain votes are durable. */
+        NOTIFIED,
+        /** A ConditionalCommit or a final Prepare lets a participant install its vote without a Commit. */
+        DELEGATED,
+        /** Like RELEASED, but a notice or a delegation forbids a timeout. */
+        CANCELLING
     }
+
+    private static final long NO_NOTICE = Long.MIN_VALUE;
 
     final ShardLeader leader;
     /** The position of the Begin. */
@@ -117,8 +79,8 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     boolean ownsToken = true;
 
     final long startMillis;
-    long firstPrepareNanos;
-    long noticeNanos;
+
+    long noticeNanos = NO_NOTICE;
     /** The start of the vote timeout: when the coordinator last sent a Prepare that it had delayed itself. */
     long voteTimerStartMillis;
     /** In shard order. */
@@ -157,20 +119,11 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     Outcome outcome;
 
     boolean reportsTentative;
-    /** Whether any Release was sent, after which the attempt never commits. */
-    private boolean released;
-
-    private boolean noticeSent;
-    /** Whether a ConditionalCommit or a final Prepare lets a participant install its vote without a Commit. */
-    private boolean delegated;
-    /** Whether a notice or a delegation has promised a commit if certain votes are durable. */
-    private boolean commitPromised;
-
+    private Commitment commitment = Commitment.OPEN;
     /** Null unless a participant has sent a DelegationRequest. */
     @Nullable
     LastAgent lastAgent;
 
-    boolean hasHotPart;
     int slotDelayMillis;
     /** The charge for its operations and the items in its outcome, until it is decided. */
     int reservedBytes;
@@ -303,61 +256,72 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     }
 
     boolean isReleased() {
-        return released;
+        return commitment == Commitment.RELEASED || commitment == Commitment.CANCELLING;
     }
 
     boolean isNoticeSent() {
-        return noticeSent;
+        return noticeNanos != NO_NOTICE;
     }
 
     boolean isDelegated() {
-        return delegated;
+        return commitment == Commitment.DELEGATED;
+    }
+
+    private boolean isCommitPromised() {
+        return commitment == Commitment.NOTIFIED || isDelegated();
     }
 
     /** Returns whether a no vote permits a Release. A tentative one can still be lost and replaced by a yes. */
     boolean mayReleaseOn(boolean isVoteDurable) {
-        return !released && (isVoteDurable || !commitPromised);
+        return !isReleased() && (isVoteDurable || !isCommitPromised());
     }
 
     /** Returns whether the coordinator may still stop waiting for a vote. */
     boolean mayTimeOut() {
-        return phase == Phase.VOTING && !noticeSent && !delegated && !hasAllDurableVotes();
+        return phase == Phase.VOTING
+                && (commitment == Commitment.OPEN || commitment == Commitment.RELEASED)
+                && !hasAllDurableVotes();
     }
 
     void recordVote(Part part, Message.VoteReport report) {
-        checkTransition("record a vote", phase == Phase.VOTING && !part.voteDurable);
+        checkTransition("record a vote", phase == Phase.VOTING && !part.isDurable());
         part.setVoteId(report.voteId());
         part.reasons = report.reasons();
         part.writeUnits = report.writeUnits();
         part.epoch = report.epoch();
         part.timestamp = report.timestamp();
         part.recordCount = report.recordCount();
-        part.voteDurable = report.durable();
-        part.awaitsEarlierVote = false;
+        part.state = report.durable() ? Part.State.DURABLE : Part.State.TENTATIVE;
         slotDelayMillis = Math.max(slotDelayMillis, report.slotDelayMillis());
     }
 
     void recordQueryAnswer(Part part, Message.QueryAnswer answer) {
-        checkTransition("record the answer to a Query", phase == Phase.RECOVERING && !part.voteDurable);
+        checkTransition("record the answer to a Query", phase == Phase.RECOVERING && !part.isDurable());
         part.setVoteId(answer.voteId());
         part.reasons = answer.reasons();
         part.writeUnits = answer.writeUnits();
         part.epoch = answer.epoch();
         part.timestamp = answer.timestamp();
         part.recordCount = answer.recordCount();
-        part.voteDurable = true;
-        released |= answer.released();
+        part.state = Part.State.DURABLE;
+        if (answer.released()) {
+            commitment = Commitment.RELEASED;
+        }
     }
 
     void recordRelease() {
-        checkTransition("release", phase == Phase.VOTING && (!commitPromised || hasDurableNo()));
-        released = true;
+        checkTransition("release", phase == Phase.VOTING && (!isCommitPromised() || hasDurableNo()));
+        commitment = isNoticeSent() || isDelegated() ? Commitment.CANCELLING : Commitment.RELEASED;
     }
 
-    void recordNotice(boolean isCommit) {
-        checkTransition("send a notice", phase == Phase.VOTING && !noticeSent && !(isCommit && released));
-        noticeSent = true;
-        commitPromised |= isCommit;
+    void recordNotice(boolean isCommit, long nowNanos) {
+        checkTransition(
+                "send a notice",
+                phase == Phase.VOTING && !isNoticeSent() && (isCommit ? !isReleased() : commitment != Commitment.OPEN));
+        noticeNanos = nowNanos;
+        if (!isDelegated()) {
+            commitment = isCommit ? Commitment.NOTIFIED : Commitment.CANCELLING;
+        }
     }
 
     /** From here on, the attempt commits if {@code decidingPart} casts a durable yes. */
@@ -365,19 +329,20 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         checkTransition(
                 "delegate the decision",
                 phase == Phase.VOTING
-                        && !released
+                        && !isReleased()
                         && leader.isCommitted(index)
                         && hasDurableYesVotesExcept(decidingPart));
-        delegated = true;
-        commitPromised = true;
+        commitment = Commitment.DELEGATED;
     }
 
     void recordDecision(Outcome newOutcome, long newDecisionIndex) {
         boolean isFixedByVotes = hasAllDurableVotes() && leader.isCommitted(index);
         boolean isPermitted = newOutcome instanceof Outcome.Abandoned
-                ? isFixedByVotes || (released && mayTimeOut())
+                ? isFixedByVotes || (isReleased() && mayTimeOut())
                 : isFixedByVotes
-                        && (newOutcome.isCommitted() ? !released && hasDurableYesVotesExcept(null) : hasDurableNo());
+                        && (newOutcome.isCommitted()
+                                ? !isReleased() && hasDurableYesVotesExcept(null)
+                                : hasDurableNo());
         checkTransition("decide", outcome == null && isPermitted);
         enterDecidedPhase(newOutcome, newDecisionIndex);
     }
@@ -405,24 +370,15 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     private void checkTransition(String action, boolean isLegal) {
         if (!isLegal) {
             throw Invariants.createViolation(
-                    "attempt=%s cannot %s: phase=%s, beginCommitted=%b, released=%b, noticeSent=%b, delegated=%b, commitPromised=%b, voteIds=%s, allDurable=%b",
-                    getId(),
-                    action,
-                    phase,
-                    leader.isCommitted(index),
-                    released,
-                    noticeSent,
-                    delegated,
-                    commitPromised,
-                    listVoteIds(),
-                    hasAllDurableVotes());
+                    "attempt=%s cannot %s: phase=%s, beginCommitted=%b, commitment=%s, voteIds=%s, allDurable=%b",
+                    getId(), action, phase, leader.isCommitted(index), commitment, listVoteIds(), hasAllDurableVotes());
         }
     }
 
     /** Returns whether every participant except {@code excludedPart} has cast a durable yes. */
     boolean hasDurableYesVotesExcept(@Nullable Part excludedPart) {
         for (Part part : parts) {
-            if (!part.equals(excludedPart) && !(part.voteDurable && part.voteIndex != 0 && part.reasons.isEmpty())) {
+            if (!part.equals(excludedPart) && !(part.isDurable() && part.voteIndex != 0 && part.reasons.isEmpty())) {
                 return false;
             }
         }
@@ -431,7 +387,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     private boolean hasDurableNo() {
         for (Part part : parts) {
-            if (part.voteDurable && !part.reasons.isEmpty()) {
+            if (part.isDurable() && !part.reasons.isEmpty()) {
                 return true;
             }
         }
@@ -440,7 +396,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     /** Returns whether {@code part} has no vote, and its next Prepare waits for the votes of others. */
     boolean isPrepareWithheld(Part part) {
-        return part.awaitsEarlierVote || (lastAgent != null && lastAgent.awaitsFinalPrepare(part));
+        return part.state == Part.State.WITHHELD || (lastAgent != null && lastAgent.awaitsFinalPrepare(part));
     }
 
     /** Returns the origin of Begin with the highest epoch, because only the ledger record has the final one. */
@@ -477,7 +433,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     boolean hasAllDurableVotes() {
         for (Part part : parts) {
-            if (!part.voteDurable) {
+            if (!part.isDurable()) {
                 return false;
             }
         }
@@ -491,10 +447,10 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         for (Part part : parts) {
             if (part.voteIndex == 0
                     || !part.reasons.isEmpty()
-                    || (!part.voteDurable && (deciding != null || !part.hot))) {
+                    || (!part.isDurable() && (deciding != null || !part.hot))) {
                 return null;
             }
-            deciding = part.voteDurable ? deciding : part;
+            deciding = part.isDurable() ? deciding : part;
         }
         return deciding;
     }
@@ -517,7 +473,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         }
         Outcome commit =
                 hasUnits ? new Outcome.Final(new Result.Committed(mergeWriteUnits())) : Outcome.Final.COMMITTED;
-        return released ? new Outcome.Abandoned(getId()) : commit;
+        return isReleased() ? new Outcome.Abandoned(getId()) : commit;
     }
 
     private List<Integer> mergeWriteUnits() {

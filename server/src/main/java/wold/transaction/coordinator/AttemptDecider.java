@@ -3,7 +3,6 @@ package wold.transaction.coordinator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
@@ -29,14 +28,11 @@ final class AttemptDecider {
 
     void handleVote(Attempt attempt, Message.VoteReport report) {
         Part part = attempt.getPart(report.participantShard());
-        if (part.voteDurable) {
+        if (part.isDurable()) {
             return;
         }
         attempt.recordVote(part, report);
-        if (report.hasHotItem()) {
-            part.hot = true;
-            attempt.hasHotPart = true;
-        }
+        part.hot |= report.hasHotItem();
         // Under overload, thousands of items have a conflict by chance, and hot parts are prepared one after another.
         for (int index = 0; report.hasHotItem() && index < part.reasons.size(); index++) {
             if (part.reasons.get(index).code() == Reason.Code.CONFLICT) {
@@ -57,7 +53,7 @@ final class AttemptDecider {
             prepares.sendWithheldPrepares(attempt);
             sendNoticeIfComplete(attempt);
         }
-        if (attempt.hasHotPart && !attempt.isDelegated() && attempt.findDecidingPart() != null) {
+        if (!attempt.isDelegated() && attempt.findDecidingPart() != null) {
             attempt.leader.awaitCommit(attempt.index, () -> sendConditionalCommit(attempt));
         }
     }
@@ -99,7 +95,7 @@ final class AttemptDecider {
 
     void handleQueryAnswer(Attempt attempt, Message.QueryAnswer answer) {
         Part part = attempt.getPart(answer.participantShard());
-        if (part.voteDurable) {
+        if (part.isDurable()) {
             return;
         }
         attempt.recordQueryAnswer(part, answer);
@@ -165,8 +161,7 @@ final class AttemptDecider {
             return;
         }
         if (attempt.computeOutcome() instanceof Outcome.Final outcome) {
-            attempt.recordNotice(outcome.isCommitted());
-            attempt.noticeNanos = services.markClock.getNanos();
+            attempt.recordNotice(outcome.isCommitted(), services.markClock.getNanos());
             List<Position> positions = attempt.listVoteIds();
             positions.add(attempt.getId());
             attempt.leader.sendNotice(caller, attempt.addRetrySlot(outcome.result()), positions, false);

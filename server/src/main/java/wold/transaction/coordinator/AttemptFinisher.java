@@ -3,7 +3,6 @@ package wold.transaction.coordinator;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Generations;
-import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.coordinator.Attempt.Phase;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
@@ -28,7 +27,7 @@ final class AttemptFinisher {
     void finalizeAttempt(Attempt attempt) {
         attempt.startFinalizing();
         for (Part part : attempt.parts) {
-            if (!part.finalizeAcknowledged) {
+            if (part.state != Part.State.FINALIZED) {
                 sendFinalize(attempt, part);
             }
         }
@@ -89,7 +88,7 @@ final class AttemptFinisher {
             }
             // After any other outcome, a participant that missed the Release asks about its orphan vote.
             if (attempt.isCommitted()
-                    && !part.finalizeAcknowledged
+                    && part.state != Part.State.FINALIZED
                     && services.watermarks.getResolvedIndex(part.shard)
                             < Generations.qualifyIndex(part.voteTerm, part.voteIndex)) {
                 isResolved = false;

@@ -2,7 +2,6 @@ package wold.transaction.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
-import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;

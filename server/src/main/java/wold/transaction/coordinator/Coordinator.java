@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
-import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.loop.ResendPolicy;
 import wold.transaction.protocol.Caller;
@@ -211,7 +210,7 @@ public final class Coordinator {
             }
             case Message.FinalizeAcknowledgement acknowledgement -> {
                 if (attempt != null && attempt.isCommitted()) {
-                    attempt.getPart(acknowledgement.participantShard()).finalizeAcknowledged = true;
+                    attempt.getPart(acknowledgement.participantShard()).state = Part.State.FINALIZED;
                 }
             }
         }
@@ -235,7 +234,7 @@ public final class Coordinator {
             return;
         }
         for (Part part : attempt.parts) {
-            if (!part.voteDurable
+            if (!part.isDurable()
                     && !attempt.isPrepareWithheld(part)
                     && !mayBeInTransit(attempt, part)
                     && services.resends.isResendDue(

@@ -1,7 +1,6 @@
 package wold.transaction.coordinator;
 
 import org.jspecify.annotations.Nullable;
-import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Position;
 
@@ -51,6 +50,8 @@ final class LastAgent {
     private static void declinePart(Part declined) {
         declined.delegationDeclined = true;
         declined.hot = true;
-        declined.awaitsEarlierVote = declined.voteIndex == 0;
+        if (declined.voteIndex == 0) {
+            declined.state = Part.State.WITHHELD;
+        }
     }
 }

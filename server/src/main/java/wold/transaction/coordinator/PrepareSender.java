@@ -2,7 +2,6 @@ package wold.transaction.coordinator;
 
 import java.util.Objects;
 import wold.runtime.PeerStatus;
-import wold.transaction.coordinator.Attempt.Part;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.OperationList;
@@ -23,10 +22,10 @@ final class PrepareSender {
     }
 
     void sendFirstPrepares(Attempt attempt, OperationList operations) {
-        attempt.firstPrepareNanos = services.markClock.getNanos();
+
         orderHotParts(attempt, operations);
         for (Part part : attempt.parts) {
-            if (!part.awaitsEarlierVote) {
+            if (part.state != Part.State.WITHHELD) {
                 sendPrepare(attempt, part, part.hot ? Message.Prepare.Kind.LATER : Message.Prepare.Kind.FIRST);
             }
         }
@@ -48,10 +47,10 @@ final class PrepareSender {
     void handleDelegationRequest(Attempt attempt, Message.DelegationRequest request) {
         Part part = attempt.getPart(request.participantShard());
         LastAgent agent = attempt.lastAgent;
-        if (part.voteDurable || part.delegationDeclined) {
+        if (part.isDurable() || part.delegationDeclined) {
             return;
         }
-        attempt.hasHotPart = true;
+
         if (agent != null && part.equals(agent.part)) {
             agent.requestPosition = request.tailPosition();
             if (agent.finalPrepareCount > 0) {
@@ -78,8 +77,8 @@ final class PrepareSender {
         for (Part part : attempt.parts) {
             if (attempt.isReleased()
                     ? attempt.isPrepareWithheld(part)
-                    : part.awaitsEarlierVote && !awaitsOrderedVote(attempt)) {
-                part.awaitsEarlierVote = false;
+                    : part.state == Part.State.WITHHELD && !awaitsOrderedVote(attempt)) {
+                part.state = Part.State.PREPARED;
                 sendDelayedPrepare(attempt, part);
             } else if (attempt.isPrepareWithheld(part) && attempt.hasDurableYesVotesExcept(part)) {
                 attempt.leader.awaitCommit(attempt.index, () -> sendFinalPrepare(attempt, part));
@@ -119,18 +118,18 @@ final class PrepareSender {
     private void orderHotParts(Attempt attempt, OperationList operations) {
         for (int index = 0; index < operations.size(); index++) {
             if (services.contention.isHot(operations.getKeyPrefix(index))) {
-                attempt.getPart(attempt.operationShards[index]).awaitsEarlierVote = true;
+                attempt.getPart(attempt.operationShards[index]).state = Part.State.WITHHELD;
             }
         }
         Part firstHotPart = null;
         for (Part part : attempt.parts) {
-            if (part.awaitsEarlierVote && firstHotPart == null) {
-                part.awaitsEarlierVote = false;
+            if (part.state == Part.State.WITHHELD && firstHotPart == null) {
+                part.state = Part.State.PREPARED;
                 firstHotPart = part;
-            } else if (part.awaitsEarlierVote) {
+            } else if (part.state == Part.State.WITHHELD) {
                 part.hot = true;
                 Objects.requireNonNull(firstHotPart).hot = true;
-                attempt.hasHotPart = true;
+
                 attempt.reportsTentative = true;
             }
         }
