@@ -211,14 +211,17 @@ public final class ShardRouter implements Router {
         if (node == null || isInOwnSite(nodeId)) {
             return 0;
         }
-        return Arrays.stream(probeIds)
-                .filter(probeId -> Objects.requireNonNull(topology.getNode(probeId))
-                        .getSite()
-                        .equals(node.getSite()))
-                .mapToLong(probeId -> (long) (MIN_ONE_WAY_FRACTION * getRoundTripNanos.applyAsLong(probeId)))
-                .filter(delayNanos -> delayNanos > 0)
-                .min()
-                .orElse(0);
+        // Every conflict calls this, and the code of a stream would be cold in the CPU cache.
+        long minDelayNanos = 0;
+        for (int probeId : probeIds) {
+            if (Objects.requireNonNull(topology.getNode(probeId)).getSite().equals(node.getSite())) {
+                long delayNanos = (long) (MIN_ONE_WAY_FRACTION * getRoundTripNanos.applyAsLong(probeId));
+                if (delayNanos > 0 && (minDelayNanos == 0 || delayNanos < minDelayNanos)) {
+                    minDelayNanos = delayNanos;
+                }
+            }
+        }
+        return minDelayNanos;
     }
 
     @Override

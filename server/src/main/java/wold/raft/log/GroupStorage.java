@@ -3,9 +3,7 @@ package wold.raft.log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -34,7 +32,7 @@ public final class GroupStorage {
     private final CommitWitness witness;
     private final int shard;
     private final RaftLog log;
-    private final Int2ObjectHashMap<DiskEpoch> diskEpochsByNodeId = new Int2ObjectHashMap<>();
+    private final DiskEpochTable diskEpochs = new DiskEpochTable();
     private final List<OffHeapBlock> replayedParts = new ArrayList<>();
     private HardState hardState;
     private PinState pinState = PinState.NONE;
@@ -119,13 +117,11 @@ public final class GroupStorage {
     }
 
     public DiskEpoch getDiskEpoch(int nodeId) {
-        return diskEpochsByNodeId.getOrDefault(nodeId, DiskEpoch.NONE);
+        return diskEpochs.getEpoch(nodeId);
     }
 
     public Map<Integer, DiskEpoch> copyDiskEpochs() {
-        var copy = new TreeMap<Integer, DiskEpoch>();
-        diskEpochsByNodeId.forEach(copy::put);
-        return copy;
+        return diskEpochs.copyEpochs();
     }
 
     /** Ignores the components of {@code epoch} that are not above the recorded ones. */
@@ -157,7 +153,7 @@ public final class GroupStorage {
 
     private void mergeDiskEpoch(int nodeId, DiskEpoch epoch) {
         if (epoch.exceeds(getDiskEpoch(nodeId))) {
-            diskEpochsByNodeId.put(nodeId, epoch.mergeWith(getDiskEpoch(nodeId)));
+            diskEpochs.putEpoch(nodeId, epoch.mergeWith(getDiskEpoch(nodeId)));
             hasUnwrittenEpochs = true;
         }
     }
@@ -220,7 +216,7 @@ public final class GroupStorage {
                     log.reset(0, 0);
                 }
             }
-            case DISK_EPOCHS_RECORD -> diskEpochsByNodeId.putAll(DiskEpoch.readEpochs(body));
+            case DISK_EPOCHS_RECORD -> DiskEpoch.readEpochs(body).forEach(diskEpochs::putEpoch);
             case PIN_RECORD -> setPinState(PinState.readFrom(body));
             case SPAN_RECORD -> replaySpan(body, maxHeapBytes);
             case SPAN_PART_RECORD -> replayPart(body, maxHeapBytes);

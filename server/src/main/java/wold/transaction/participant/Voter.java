@@ -2,6 +2,7 @@ package wold.transaction.participant;
 
 import static wold.transaction.participant.WriteSetEvaluator.isBlind;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -193,9 +194,7 @@ final class Voter {
                                         () -> resumePrepare(leader, senderId, prepare, meter))))) {
             return null;
         }
-        List<Reason> reasons = yes
-                ? List.of()
-                : writeSet.listReasons().stream().map(this::admitReason).toList();
+        List<Reason> reasons = yes ? List.of() : admitReasons(writeSet);
         List<Integer> writeUnits = yes && meter != null ? meter.addUnits(writeSet.effects) : List.of();
         long timestamp = yes ? assignTimestamp(leader, delegation) : TimestampClock.NO_TIMESTAMP;
         long index = yes
@@ -258,6 +257,14 @@ final class Voter {
         writeSet.status = WriteSet.Status.REJECTED;
         writeSet.effects.addAll(Collections.nCopies(prepare.operations().size(), TOO_LARGE));
         return writeSet;
+    }
+
+    private List<Reason> admitReasons(WriteSet writeSet) {
+        List<Reason> reasons = new ArrayList<>(writeSet.effects.size());
+        for (WriteSet.Effect effect : writeSet.effects) {
+            reasons.add(admitReason(effect.reason()));
+        }
+        return reasons;
     }
 
     private Reason admitReason(Reason reason) {

@@ -49,11 +49,6 @@ final class WriteSet {
         return Objects.requireNonNull(effects.get(index).change);
     }
 
-    /** For a rejected set. */
-    List<Reason> listReasons() {
-        return effects.stream().map(Effect::reason).toList();
-    }
-
     ByteWriter writeChanges(ByteWriter writer) {
         for (int index = 0; index < effects.size(); index++) {
             getChange(index).writeTo(writer);

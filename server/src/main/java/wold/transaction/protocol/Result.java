@@ -28,12 +28,17 @@ public sealed interface Result {
     record Cancelled(List<Reason> reasons, int retryAfterMillis) implements Result {
         /** For a transaction, such a result is no outcome of its token. */
         public boolean hasDeletedTable() {
-            return reasons.stream().anyMatch(reason -> reason.code() == Reason.Code.TABLE_DELETED);
+            return hasCode(Reason.Code.TABLE_DELETED);
         }
 
         public boolean hasConflict() {
-            for (Reason reason : reasons) {
-                if (reason.code() == Reason.Code.CONFLICT) {
+            return hasCode(Reason.Code.CONFLICT);
+        }
+
+        /** A stream would take several microseconds, because its code is cold in the CPU cache. */
+        private boolean hasCode(Reason.Code code) {
+            for (int index = 0; index < reasons.size(); index++) {
+                if (reasons.get(index).code() == code) {
                     return true;
                 }
             }
