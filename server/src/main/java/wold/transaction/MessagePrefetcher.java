@@ -1,6 +1,9 @@
 package wold.transaction;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.coordinator.AttemptTable;
@@ -21,16 +24,16 @@ final class MessagePrefetcher {
     /** Fewer cache misses cost less than reading the whole filters. */
     private static final int MIN_FILTER_LOOKUP_COUNT = 12;
 
-    /** Lookups of one kind: the index of each one's message, and its hash. */
+    /** Lookups of one kind: the index of each one's message, and its hash or log index. */
     private static final class Lookups {
         final int[] messageIndexes = new int[4 * MessageBatch.CAPACITY];
-        final int[] values = new int[messageIndexes.length];
+        final long[] values = new long[messageIndexes.length];
         int count;
 
-        void addLookup(int messageIndex, int hash) {
+        void addLookup(int messageIndex, long value) {
             if (count < values.length) {
                 messageIndexes[count] = messageIndex;
-                values[count++] = hash;
+                values[count++] = value;
             }
         }
     }
@@ -46,8 +49,8 @@ final class MessagePrefetcher {
     private final Lookups tokens = new Lookups();
     private final Lookups markKeys = new Lookups();
     private final long[] tokenLows = new long[MessageBatch.CAPACITY];
-    private final int[] attemptHashes = new int[MessageBatch.CAPACITY];
-    private int attemptCount;
+    private final Lookups attemptIndexes = new Lookups();
+    private final Lookups voteIndexes = new Lookups();
     private boolean areFiltersWarm;
 
     MessagePrefetcher(ContentionTracker contention, TailItems items, AttemptTable attempts) {
@@ -71,7 +74,8 @@ final class MessagePrefetcher {
         coldParticipants.count = 0;
         tokens.count = 0;
         markKeys.count = 0;
-        attemptCount = 0;
+        attemptIndexes.count = 0;
+        voteIndexes.count = 0;
         for (int index = 0; index < count; index++) {
             queueLookups(leaders[index], index, messages[index]);
         }
@@ -84,19 +88,18 @@ final class MessagePrefetcher {
                 + prefetchShards(leaders, coldParticipants, false)
                 + prefetchTokens(leaders)
                 + prefetchMarks(leaders)
-                + attempts.prefetchAttempts(attemptHashes, attemptCount);
+                + prefetchElements(leaders);
     }
 
     private void queueLookups(ShardLeader leader, int messageIndex, Message.LeaderMessage message) {
         boolean isCoordinator = false;
         if (message instanceof Message.VoteReport report) {
             isCoordinator = true;
-            int hash = Attempt.hashId(report.attempt());
-            if (attemptCount == 0 || attemptHashes[attemptCount - 1] != hash) {
-                attemptHashes[attemptCount++] = hash;
-            }
+            attemptIndexes.addLookup(messageIndex, report.attempt().index());
         } else if (message instanceof Message.Resolve resolve) {
-            markKeys.addLookup(messageIndex, VoteTable.hashAttempt(resolve.attempt()));
+            if (resolve.voteId() != null) {
+                voteIndexes.addLookup(messageIndex, resolve.voteId().index());
+            }
         } else if (message instanceof Message.Prepare prepare) {
             markKeys.addLookup(messageIndex, VoteTable.hashAttempt(prepare.attempt()));
             for (int index = 0; index < prepare.operations().size(); index++) {
@@ -136,7 +139,7 @@ final class MessagePrefetcher {
         }
         for (int index = 0; index < lookups.count; index++) {
             ShardLeader leader = leaders[lookups.messageIndexes[index]];
-            sum += (isCoordinator ? leader.attempts : leader.marks).prefetchEnd();
+            sum += (isCoordinator ? leader.attempts : leader.marks).prefetchArrays();
         }
         return sum;
     }
@@ -145,42 +148,51 @@ final class MessagePrefetcher {
         long sum = 0;
         for (int index = 0; index < tokens.count; index++) {
             ShardLeader leader = leaders[tokens.messageIndexes[index]];
-            sum += leader.ledger.prefetchSlot(tokenLows[index]) + leader.attempts.prefetchBucket(tokens.values[index]);
+            sum += leader.ledger.prefetchSlot(tokenLows[index])
+                    + leader.attempts.prefetchBucket((int) tokens.values[index]);
         }
-        for (int index = 0; index < tokens.count; index++) {
-            sum += attempts.prefetchSlot(leaders[tokens.messageIndexes[index]].getTailPosition());
-        }
+
         return sum;
     }
 
     private long prefetchMarks(ShardLeader[] leaders) {
-        int[] messageIndexes = markKeys.messageIndexes;
-        int[] values = markKeys.values;
         long sum = 0;
         for (int index = 0; index < markKeys.count; index++) {
-            sum += leaders[messageIndexes[index]].marks.prefetchBucket(values[index]);
+            sum += leaders[markKeys.messageIndexes[index]].marks.prefetchBucket((int) markKeys.values[index]);
         }
-        // The remaining passes follow only the keys that may be present.
-        int count = 0;
-        for (int index = 0; index < markKeys.count; index++) {
-            messageIndexes[count] = messageIndexes[index];
-            values[count] = values[index];
-            count += leaders[messageIndexes[index]].marks.mayContainKey(values[index]) ? 1 : 0;
+        return sum;
+    }
+
+    private long prefetchElements(ShardLeader[] leaders) {
+        List<Attempt> foundAttempts = new ArrayList<>(attemptIndexes.count);
+        List<Mark> foundVotes = new ArrayList<>(voteIndexes.count);
+        long sum = findElements(leaders, attemptIndexes, leader -> leader.attempts, foundAttempts)
+                + findElements(leaders, voteIndexes, leader -> leader.marks, foundVotes);
+        for (int index = 0; index < foundVotes.size(); index++) {
+            sum += foundVotes.get(index).prefetchFields();
         }
-        for (int index = 0; index < count; index++) {
-            sum += leaders[messageIndexes[index]].marks.prefetchNewestKey(values[index]);
+        for (int index = 0; index < foundAttempts.size(); index++) {
+            sum += foundAttempts.get(index).prefetchFields();
         }
-        for (int index = 0; index < count; index++) {
-            SweepList<Mark> marks = leaders[messageIndexes[index]].marks;
-            values[index] = marks.seekKey(values[index]) ? marks.getKeyElementIndex() : -1;
+        for (int index = 0; index < foundAttempts.size(); index++) {
+            sum += foundAttempts.get(index).prefetchReferences();
         }
-        for (int index = 0; index < count; index++) {
-            sum += values[index] < 0
-                    ? 0
-                    : leaders[messageIndexes[index]]
-                            .marks
-                            .getElement(values[index])
-                            .prefetchFields();
+        for (int index = 0; index < foundAttempts.size(); index++) {
+            sum += foundAttempts.get(index).prefetchParts();
+        }
+        return sum;
+    }
+
+    private static <T> long findElements(
+            ShardLeader[] leaders, Lookups logIndexes, Function<ShardLeader, SweepList<T>> getList, List<T> found) {
+        long sum = 0;
+        for (int index = 0; index < logIndexes.count; index++) {
+            SweepList<T> list = getList.apply(leaders[logIndexes.messageIndexes[index]]);
+            sum += list.prefetchSlot(list.estimateSlot(logIndexes.values[index]));
+        }
+        for (int index = 0; index < logIndexes.count; index++) {
+            SweepList<T> list = getList.apply(leaders[logIndexes.messageIndexes[index]]);
+            list.copyElement(list.findSlot(logIndexes.values[index]), found);
         }
         return sum;
     }

@@ -21,7 +21,6 @@ import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
-import wold.transaction.support.ChainedTable;
 import wold.transaction.support.RequestMemory;
 
 /**
@@ -33,7 +32,7 @@ import wold.transaction.support.RequestMemory;
  * RECOVERING (at a later leader)             -> DECIDED -> FINALIZING
  * </pre>
  */
-public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
+public final class Attempt implements Runnable {
     enum Phase {
         VOTING,
         RECOVERING,
@@ -69,7 +68,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     /** The position of the Begin. */
     final long term;
 
-    final long index;
+    public final long index;
     // The token and the payload digest, without objects that the garbage collector would have to copy.
     private final long tokenHigh;
     private final long tokenLow;
@@ -132,7 +131,6 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     Attempt(ShardLeader leader, Position id, Command.Begin begin, long startMillis, Consumer<Attempt> check) {
 
-        super(hashId(id));
         this.leader = leader;
         term = id.term();
         index = id.index();
@@ -174,11 +172,6 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return parts;
     }
 
-    public static int hashId(Position id) {
-        // The attempts of a shard get neighbouring slots, which share cache lines.
-        return ChainedTable.mixBits(id.shard()) + (int) id.index();
-    }
-
     @Override
     public void run() {
         check.accept(this);
@@ -205,12 +198,17 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     }
 
     /** Reads fields from every cache line of this object. */
-    long prefetchFields() {
-        return hash + term + payloadLow + (isThrottled ? 1 : 0);
+    public long prefetchFields() {
+        return term + startMillis + decisionIndex + (lastAgent == null ? 0 : 1);
+    }
+
+    /** Follows {@link #prefetchFields}. */
+    public long prefetchReferences() {
+        return parts.length + (firstCaller == null ? 0 : firstCaller.requestId());
     }
 
     /** Reads up to three parts, without a loop whose mispredicted exit would keep the cache misses from overlapping. */
-    long prefetchParts() {
+    public long prefetchParts() {
         return parts[0].prefetchFields()
                 + parts[parts.length / 2].prefetchFields()
                 + parts[parts.length - 1].prefetchFields();
