@@ -1,5 +1,6 @@
 package wold.simulation;
 
+import wold.transaction.protocol.CommandCodec;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
@@ -22,6 +23,7 @@ import wold.transaction.support.TransactionStatistics;
 /** Looks into the running nodes, without changing them: to check invariants, to aim faults and to detect the end. */
 public final class ClusterInspector {
     private static final long CHECK_INTERVAL_NANOS = 50 * MILLISECOND;
+private static final List<CommandCodec.Type> CLOCK_TYPES = List.of(CommandCodec.Type.ADVANCE_TIMESTAMP, CommandCodec.Type.ADVANCE_CLOCK);
 
     /** A replica and the loop that owns it. */
     public record Replica(SimulatedLoop loop, ReplicaStatus status) {
@@ -260,22 +262,15 @@ public final class ClusterInspector {
                                 && replica.status().waitReason() == ReplicaStatus.WaitReason.NONE);
     }
 
-    /** Ignores a last entry that only logs the clock, because the next one can arrive before a follower has applied it. */
-    private static boolean hasAppliedLog(Replica replica, Replica leader) {
-        long lastIndex = leader.status().lastIndex();
-        return replica.status().appliedIndex() == lastIndex
-                || (replica.status().appliedIndex() == lastIndex - 1
-                        && leader.status().appliedIndex() == lastIndex
-                        && getClockEntryTimestamp(replica) < getClockEntryTimestamp(leader));
-    }
-
-    private static long getClockEntryTimestamp(Replica replica) {
-        ShardState state = replica.loop()
-                .getNodeLoop()
-                .getTransactions()
-                .findState(replica.status().shard());
-        return Objects.requireNonNull(state).getTimestamps().getClockEntryTimestamp();
-    }
+    /** Ignores entries that only log a clock, because some replica of some shard may lack one at every instant. */
+private static boolean hasAppliedLog(Replica replica, Replica leader) {
+ReplicaStatus status = replica.status();
+long[] clockEntryCount = {0};
+replica.loop().getNodeLoop().getRaft().visitCommands(status.shard(), (_, index, command) -> {
+if (index > status.appliedIndex() && CLOCK_TYPES.contains(CommandCodec.readType(command))) { clockEntryCount[0]++; }
+});
+return status.lastIndex() >= leader.status().appliedIndex() && status.appliedIndex() + clockEntryCount[0] == status.lastIndex();
+}
 
     private static Optional<Replica> findLeader(List<Replica> replicas) {
         return replicas.stream()

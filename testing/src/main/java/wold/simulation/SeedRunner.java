@@ -1,5 +1,6 @@
 package wold.simulation;
 
+import java.util.Arrays;
 import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
@@ -123,6 +124,7 @@ final class SeedRunner {
         workload.replayTokens();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a replayed token has no outcome");
         snapshots.takeFinalSnapshot();
+synchronizeWrongClocks();
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
                 () -> httpWorkloads.stream().allMatch(HttpWorkload::isIdle),
@@ -161,7 +163,14 @@ final class SeedRunner {
         }
     }
 
-    private void injectIfHealthy(Consumer<SimulatedCluster> fault) {
+    /** Wrong wall clocks in two sites may stop signed writes until they agree again, at or above every date floor. */
+private void synchronizeWrongClocks() {
+if (cluster.machines.stream().filter(machine -> machine.wallOffsetMillis != 0).map(machine -> machine.site).distinct().count() > 1) {
+long offsetMillis = Arrays.stream(cluster.maxWallMillisBySite).max().orElseThrow() - SimulatedProcess.WALL_EPOCH_MILLIS - scheduler.getNanos() / Scheduler.MILLISECOND;
+cluster.machines.forEach(machine -> machine.wallOffsetMillis = offsetMillis);
+}}
+
+private void injectIfHealthy(Consumer<SimulatedCluster> fault) {
         scheduler.runFor(SECOND
                 + cluster.listLoops().stream()
                         .mapToLong(loop -> loop.process.getRemainingPauseNanos())
