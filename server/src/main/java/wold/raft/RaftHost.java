@@ -356,7 +356,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     public void preparePurge() {
         for (RaftGroup group : groups) {
             group.spilledLog.setPurgedIndex(group.getAppliedIndex());
-            group.spilledLog.discardSpans();
+            // A reachable member would need another snapshot, so the rotation waits for its catch-up.
+if (group.getLeader() == null || group.getConfiguration().getMembers().stream().anyMatch(nodeId -> nodeId != loop.nodeId && loop.getPeer(nodeId).isSuspected())) {
+group.spilledLog.discardSpans(); }
         }
     }
 

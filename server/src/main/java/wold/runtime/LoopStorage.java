@@ -114,7 +114,7 @@ public interface LoopStorage {
          */
         void prepareCheckpoint();
 
-        /** A key rotation starts. The listener empties the scratch file, and never again writes a record that it has applied. */
+        /** Repeated during a key rotation until the scratch file is deleted. Applied records must enter no newer file. */
         default void preparePurge() {}
     }
 }

@@ -181,7 +181,7 @@ public final class KeyRotation {
     /** The checkpoint that recycles the last outdated segment also replaces the manifest, and starts the compactions. */
     private void replaceSegments() {
         long checkpointCount = checkpointer.getCheckpointCount();
-        if (disk.segments().replaceOutdatedSpare()) {
+        if (disk.segments().replaceOutdatedSpare(this::scheduleDeletion)) {
             context.faults().reachFaultPoint("storage.spareReplaced");
         } else if (disk.segments().canReplaceOutdatedTail()) {
             disk.log().requestSync(_ -> {});
@@ -190,7 +190,12 @@ public final class KeyRotation {
         }
     }
 
-    private boolean isRewriting() {
+    private void scheduleDeletion(String segmentName) {
+disk.engine().getDirectory().recordKeyVersion(segmentName, keyring.getState().rewrittenVersion());
+disk.engine().getDirectory().scheduleDeletion(segmentName);
+}
+
+private boolean isRewriting() {
         Keyring.State state = keyring.getState();
         return state.rewrittenVersion() < state.getKeyVersion();
     }

@@ -5,6 +5,7 @@ package wold.storage;
  *
  * @param memoryReadCount gets that were answered without a disk read
  * @param diskReadCount rows that loads read from the engine
+ * @param purgeWallMillis when the last completed key rotation started, or 0
  */
 public record StorageStatistics(
         long syncCount,
@@ -17,4 +18,4 @@ public record StorageStatistics(
         long diskReadCount,
         long writeBufferBytes,
         long freeDiskBytes,
-        long stallNanos) {}
+        long stallNanos, long purgeWallMillis) {}

@@ -139,7 +139,7 @@ class KeyRotationTest {
 
             node.wallMillis = EncryptionSettings.DEFAULT_ROTATION_INTERVAL_MILLIS;
             node.commitRecords("erased");
-            node.runUntil(() -> getStatus(node).purgeWallMillis() == node.wallMillis);
+            node.runUntil(() -> node.storage.getStatistics().purgeWallMillis() == node.wallMillis);
 
             assertThat(findFiles("erased")).isEmpty();
             assertThat(node.readRows(0)).hasSize(ROW_COUNT);

@@ -80,7 +80,8 @@ public final class SpilledLog {
      * them, which then stay in memory.
      */
     public boolean spillThrough(long index, int maxSpanBytes) {
-        if (log.getBaseIndex() < Math.min(index, purgedIndex)) {
+        // With earlier spans, the rotation waits for the deletion of the file anyway.
+if (spansByPreviousIndex.isEmpty() && log.getBaseIndex() < Math.min(index, purgedIndex)) {
             discardThrough(Math.min(index, purgedIndex));
         }
         while (log.getBaseIndex() < index) {

@@ -1,5 +1,6 @@
 package wold.storage.wal;
 
+import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -119,13 +120,13 @@ public final class LogSegments {
 
     /** Deletes a spare, unless it is the only one. Blocks. */
     public void deleteSurplusSpare() {
-        deleteSpare(_ -> true);
+        deleteSpare(_ -> true, disk::deleteFile);
     }
 
-    /** Creates a current spare or deletes an outdated one, and returns false if neither is needed. Blocks; one caller at a time. */
-    public boolean replaceOutdatedSpare() {
+    /** Creates a current spare or passes the name of an outdated one to {@code deleter}, and returns false if neither is needed. Blocks; one caller at a time. */
+    public boolean replaceOutdatedSpare(Consumer<String> deleter) {
         if (hasCurrentSpare()) {
-            return deleteSpare(this::isOutdated);
+            return deleteSpare(this::isOutdated, deleter);
         }
         createSpare();
         return true;
@@ -147,8 +148,7 @@ public final class LogSegments {
         return Objects.requireNonNull(keyVersionByFile.get(file)) < cipher.getKeyVersion();
     }
 
-    private boolean deleteSpare(Predicate<Disk.File> isSelected) {
-        Disk.File file;
+    private boolean deleteSpare(Predicate<Disk.File> isSelected, Consumer<String> deleter) { Disk.File file;
         String name;
         synchronized (this) {
             file = spares.stream().filter(isSelected).findFirst().orElse(null);
@@ -160,7 +160,7 @@ public final class LogSegments {
             name = Objects.requireNonNull(nameByFile.remove(file));
         }
         file.close();
-        disk.deleteFile(name);
+        deleter.accept(name);
         return true;
     }
 
