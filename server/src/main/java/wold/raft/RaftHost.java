@@ -357,8 +357,12 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         for (RaftGroup group : groups) {
             group.spilledLog.setPurgedIndex(group.getAppliedIndex());
             // A reachable member would need another snapshot, so the rotation waits for its catch-up.
-if (group.getLeader() == null || group.getConfiguration().getMembers().stream().anyMatch(nodeId -> nodeId != loop.nodeId && loop.getPeer(nodeId).isSuspected())) {
-group.spilledLog.discardSpans(); }
+            if (group.getLeader() == null
+                    || group.getConfiguration().getMembers().stream()
+                            .anyMatch(nodeId -> nodeId != loop.nodeId
+                                    && loop.getPeer(nodeId).isSuspected())) {
+                group.spilledLog.discardSpans();
+            }
         }
     }
 

@@ -191,11 +191,13 @@ public final class KeyRotation {
     }
 
     private void scheduleDeletion(String segmentName) {
-disk.engine().getDirectory().recordKeyVersion(segmentName, keyring.getState().rewrittenVersion());
-disk.engine().getDirectory().scheduleDeletion(segmentName);
-}
+        disk.engine()
+                .getDirectory()
+                .recordKeyVersion(segmentName, keyring.getState().rewrittenVersion());
+        disk.engine().getDirectory().scheduleDeletion(segmentName);
+    }
 
-private boolean isRewriting() {
+    private boolean isRewriting() {
         Keyring.State state = keyring.getState();
         return state.rewrittenVersion() < state.getKeyVersion();
     }

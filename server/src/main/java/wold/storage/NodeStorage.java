@@ -190,7 +190,8 @@ public final class NodeStorage implements AutoCloseable {
                 loops.stream().mapToLong(loop -> loop.getRows().diskReadCount).sum(),
                 pool.getUsedBytes(),
                 context.monitor().getFreeBytes(),
-                stallDetector.getStallNanos(), context.keyring().getState().purgeWallMillis());
+                stallDetector.getStallNanos(),
+                context.keyring().getState().purgeWallMillis());
     }
 
     /** Called after the loops have stopped. Writes nothing, so the next start is the same as after a crash. */

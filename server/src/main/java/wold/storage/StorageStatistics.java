@@ -18,4 +18,5 @@ public record StorageStatistics(
         long diskReadCount,
         long writeBufferBytes,
         long freeDiskBytes,
-        long stallNanos, long purgeWallMillis) {}
+        long stallNanos,
+        long purgeWallMillis) {}

@@ -58,44 +58,44 @@ class SpilledLogTest {
     }
 
     @Test
-void deletesTheFileAtAPurgeAndSpillsNoEarlierEntry() {
-cluster.runUnderLoad(4_000);
-assertThat(leaderFile.content).isNotEmpty();
-cluster.getNode(1).host.preparePurge();
-cluster.runUnderLoad(4_000);
+    void deletesTheFileAtAPurgeAndSpillsNoEarlierEntry() {
+        cluster.runUnderLoad(4_000);
+        assertThat(leaderFile.content).isNotEmpty();
+        cluster.getNode(1).host.preparePurge();
+        cluster.runUnderLoad(4_000);
 
-assertThat(leaderFile.content).isEmpty();
-assertThat(countSnapshotsOfRestart()).isOne();
-}
+        assertThat(leaderFile.content).isEmpty();
+        assertThat(countSnapshotsOfRestart()).isOne();
+    }
 
-@Test
-void keepsTheFileAtAPurgeUntilAReachableMemberHasCaughtUp() {
-cluster.runUnderLoad(8_000);
-cluster.getNode(3).start();
-cluster.runUntil(1_000, () -> !cluster.getNode(1).isSuspected(3));
-cluster.runFor(20);
-cluster.getNode(1).host.preparePurge();
-cluster.runUntil(10_000, cluster::hasConverged);
-cluster.runFor(1_000);
+    @Test
+    void keepsTheFileAtAPurgeUntilAReachableMemberHasCaughtUp() {
+        cluster.runUnderLoad(8_000);
+        cluster.getNode(3).start();
+        cluster.runUntil(1_000, () -> !cluster.getNode(1).isSuspected(3));
+        cluster.runFor(20);
+        cluster.getNode(1).host.preparePurge();
+        cluster.runUntil(10_000, cluster::hasConverged);
+        cluster.runFor(1_000);
 
-assertThat(cluster.countSnapshots()).isZero();
-assertThat(leaderFile.content).isEmpty();
-}
+        assertThat(cluster.countSnapshots()).isZero();
+        assertThat(leaderFile.content).isEmpty();
+    }
 
-@Test
-void rewritesNoAppliedEntryInACheckpointAfterAPurge() {
-cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
-stopFollower();
-cluster.runUnderLoad(500);
-int retainingBytes = measureCheckpointBytes();
-cluster.getNode(1).host.preparePurge();
+    @Test
+    void rewritesNoAppliedEntryInACheckpointAfterAPurge() {
+        cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
+        stopFollower();
+        cluster.runUnderLoad(500);
+        int retainingBytes = measureCheckpointBytes();
+        cluster.getNode(1).host.preparePurge();
 
-assertThat(measureCheckpointBytes()).isLessThan(retainingBytes);
-assertThat(countSnapshotsOfRestart()).isZero();
-}
+        assertThat(measureCheckpointBytes()).isLessThan(retainingBytes);
+        assertThat(countSnapshotsOfRestart()).isZero();
+    }
 
-@Test
-void spillsNothingToANearlyFullDisk() {
+    @Test
+    void spillsNothingToANearlyFullDisk() {
         leaderFile.freeDiskBytes = 10_000;
         cluster.runUnderLoad(8_000);
         assertThat(leaderFile.content).isEmpty();
@@ -121,15 +121,19 @@ void spillsNothingToANearlyFullDisk() {
     }
 
     private int measureCheckpointBytes() {
-TestNode leader = cluster.getNode(1);
-cluster.runFor(500);
-List<FakeStorage.WalRecord> oldRecords = List.copyOf(leader.disk.records);
-leader.runIteration(leader.storage::startCheckpoint);
-cluster.runFor(100);
-return leader.disk.records.stream().filter(record -> !oldRecords.contains(record)).mapToInt(record -> record.body().length).max().orElseThrow();
-}
+        TestNode leader = cluster.getNode(1);
+        cluster.runFor(500);
+        List<FakeStorage.WalRecord> oldRecords = List.copyOf(leader.disk.records);
+        leader.runIteration(leader.storage::startCheckpoint);
+        cluster.runFor(100);
+        return leader.disk.records.stream()
+                .filter(record -> !oldRecords.contains(record))
+                .mapToInt(record -> record.body().length)
+                .max()
+                .orElseThrow();
+    }
 
-private long countSnapshotsOfRestart() {
+    private long countSnapshotsOfRestart() {
         cluster.getNode(3).start();
         cluster.runUntil(10_000, cluster::hasConverged);
         return cluster.countSnapshots();

@@ -1,6 +1,5 @@
 package wold.simulation;
 
-import wold.transaction.protocol.CommandCodec;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 
@@ -9,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -17,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 import wold.metadata.ClusterMap;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
+import wold.transaction.protocol.CommandCodec;
 import wold.transaction.replica.ShardState;
 import wold.transaction.support.TransactionStatistics;
 
 /** Looks into the running nodes, without changing them: to check invariants, to aim faults and to detect the end. */
 public final class ClusterInspector {
     private static final long CHECK_INTERVAL_NANOS = 50 * MILLISECOND;
-private static final List<CommandCodec.Type> CLOCK_TYPES = List.of(CommandCodec.Type.ADVANCE_TIMESTAMP, CommandCodec.Type.ADVANCE_CLOCK);
+    private static final List<CommandCodec.Type> CLOCK_TYPES =
+            List.of(CommandCodec.Type.ADVANCE_TIMESTAMP, CommandCodec.Type.ADVANCE_CLOCK);
 
     /** A replica and the loop that owns it. */
     public record Replica(SimulatedLoop loop, ReplicaStatus status) {
@@ -263,14 +263,17 @@ private static final List<CommandCodec.Type> CLOCK_TYPES = List.of(CommandCodec.
     }
 
     /** Ignores entries that only log a clock, because some replica of some shard may lack one at every instant. */
-private static boolean hasAppliedLog(Replica replica, Replica leader) {
-ReplicaStatus status = replica.status();
-long[] clockEntryCount = {0};
-replica.loop().getNodeLoop().getRaft().visitCommands(status.shard(), (_, index, command) -> {
-if (index > status.appliedIndex() && CLOCK_TYPES.contains(CommandCodec.readType(command))) { clockEntryCount[0]++; }
-});
-return status.lastIndex() >= leader.status().appliedIndex() && status.appliedIndex() + clockEntryCount[0] == status.lastIndex();
-}
+    private static boolean hasAppliedLog(Replica replica, Replica leader) {
+        ReplicaStatus status = replica.status();
+        long[] clockEntryCount = {0};
+        replica.loop().getNodeLoop().getRaft().visitCommands(status.shard(), (_, index, command) -> {
+            if (index > status.appliedIndex() && CLOCK_TYPES.contains(CommandCodec.readType(command))) {
+                clockEntryCount[0]++;
+            }
+        });
+        return status.lastIndex() >= leader.status().appliedIndex()
+                && status.appliedIndex() + clockEntryCount[0] == status.lastIndex();
+    }
 
     private static Optional<Replica> findLeader(List<Replica> replicas) {
         return replicas.stream()

@@ -1,12 +1,12 @@
 package wold.simulation;
 
-import java.util.Arrays;
 import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -124,7 +124,7 @@ final class SeedRunner {
         workload.replayTokens();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a replayed token has no outcome");
         snapshots.takeFinalSnapshot();
-synchronizeWrongClocks();
+        synchronizeWrongClocks();
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
                 () -> httpWorkloads.stream().allMatch(HttpWorkload::isIdle),
@@ -164,13 +164,21 @@ synchronizeWrongClocks();
     }
 
     /** Wrong wall clocks in two sites may stop signed writes until they agree again, at or above every date floor. */
-private void synchronizeWrongClocks() {
-if (cluster.machines.stream().filter(machine -> machine.wallOffsetMillis != 0).map(machine -> machine.site).distinct().count() > 1) {
-long offsetMillis = Arrays.stream(cluster.maxWallMillisBySite).max().orElseThrow() - SimulatedProcess.WALL_EPOCH_MILLIS - scheduler.getNanos() / Scheduler.MILLISECOND;
-cluster.machines.forEach(machine -> machine.wallOffsetMillis = offsetMillis);
-}}
+    private void synchronizeWrongClocks() {
+        if (cluster.machines.stream()
+                        .filter(machine -> machine.wallOffsetMillis != 0)
+                        .map(machine -> machine.site)
+                        .distinct()
+                        .count()
+                > 1) {
+            long offsetMillis = Arrays.stream(cluster.maxWallMillisBySite).max().orElseThrow()
+                    - SimulatedProcess.WALL_EPOCH_MILLIS
+                    - scheduler.getNanos() / Scheduler.MILLISECOND;
+            cluster.machines.forEach(machine -> machine.wallOffsetMillis = offsetMillis);
+        }
+    }
 
-private void injectIfHealthy(Consumer<SimulatedCluster> fault) {
+    private void injectIfHealthy(Consumer<SimulatedCluster> fault) {
         scheduler.runFor(SECOND
                 + cluster.listLoops().stream()
                         .mapToLong(loop -> loop.process.getRemainingPauseNanos())

@@ -214,8 +214,11 @@ public final class Metrics {
                 "source",
                 Map.of("memory", storage.memoryReadCount(), "disk", storage.diskReadCount()));
         addGauge("write_buffer_bytes", "Rows that await a checkpoint", storage.writeBufferBytes());
-        addGauge("last_purge_timestamp_seconds", "When the last completed key rotation started", storage.purgeWallMillis() / 1000.0);
-addGauge("disk_free_bytes", "Free space of the data directory", storage.freeDiskBytes());
+        addGauge(
+                "last_purge_timestamp_seconds",
+                "When the last completed key rotation started",
+                storage.purgeWallMillis() / 1000.0);
+        addGauge("disk_free_bytes", "Free space of the data directory", storage.freeDiskBytes());
         addGauge(
                 "storage_refuses_writes",
                 "1 if the disk is full or checkpoints lag",

@@ -81,7 +81,7 @@ public final class SpilledLog {
      */
     public boolean spillThrough(long index, int maxSpanBytes) {
         // With earlier spans, the rotation waits for the deletion of the file anyway.
-if (spansByPreviousIndex.isEmpty() && log.getBaseIndex() < Math.min(index, purgedIndex)) {
+        if (spansByPreviousIndex.isEmpty() && log.getBaseIndex() < Math.min(index, purgedIndex)) {
             discardThrough(Math.min(index, purgedIndex));
         }
         while (log.getBaseIndex() < index) {

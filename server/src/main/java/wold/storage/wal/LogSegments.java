@@ -1,6 +1,5 @@
 package wold.storage.wal;
 
-import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wold.crypto.RecordCipher;
@@ -148,7 +148,8 @@ public final class LogSegments {
         return Objects.requireNonNull(keyVersionByFile.get(file)) < cipher.getKeyVersion();
     }
 
-    private boolean deleteSpare(Predicate<Disk.File> isSelected, Consumer<String> deleter) { Disk.File file;
+    private boolean deleteSpare(Predicate<Disk.File> isSelected, Consumer<String> deleter) {
+        Disk.File file;
         String name;
         synchronized (this) {
             file = spares.stream().filter(isSelected).findFirst().orElse(null);
