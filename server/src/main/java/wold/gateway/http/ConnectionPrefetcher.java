@@ -3,6 +3,7 @@ package wold.gateway.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +25,10 @@ final class ConnectionPrefetcher {
         listed.add(Objects.requireNonNullElse(channel.unsafe().outboundBuffer(), channel));
         if (channel instanceof UnixChannel socket) {
             listed.add(socket.fd());
+        }
+        SslHandler tls = pipeline.get(SslHandler.class);
+        if (tls != null) {
+            listed.addAll(List.of(tls.engine(), tls.engine().getSession()));
         }
         pipeline.forEach(entry -> listed.addAll(List.of(entry.getValue(), pipeline.context(entry.getValue()))));
         objects = listed.toArray();

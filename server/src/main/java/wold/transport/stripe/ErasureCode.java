@@ -1,5 +1,9 @@
 package wold.transport.stripe;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** A Reed-Solomon code over GF(256) with a Cauchy matrix: any {@code n} parity pieces restore any {@code n} data pieces. */
 final class ErasureCode {
     static final int MAX_DATA_PIECES = 16;
@@ -7,6 +11,8 @@ final class ErasureCode {
 
     private static final int FIELD_SIZE = 256;
     private static final int FIELD_POLYNOMIAL = 0x11D;
+    private static final int LOW_BITS = 0x01010101;
+    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
     private static final byte[][] PRODUCTS = new byte[FIELD_SIZE][FIELD_SIZE];
     private static final int[] INVERSES = new int[FIELD_SIZE];
 
@@ -46,8 +52,8 @@ final class ErasureCode {
         for (int pivot = 0; pivot < count; pivot++) {
             // Adding (inverse - 1) times a row to itself multiplies it by the inverse.
             int scale = INVERSES[matrix[pivot][pivot] & 0xFF] ^ 1;
-            addMultiple(matrix[pivot], matrix[pivot], scale, 0);
-            addMultiple(parities[pivot], parities[pivot], scale, offset);
+            addMultiple(matrix[pivot], matrix[pivot].clone(), scale, 0);
+            addMultiple(parities[pivot], parities[pivot].clone(), scale, offset);
             for (int row = 0; row < count; row++) {
                 if (row != pivot) {
                     int factor = matrix[row][pivot] & 0xFF;
@@ -68,6 +74,7 @@ final class ErasureCode {
         return PRODUCTS[left][right] & 0xFF;
     }
 
+    /** {@code target} and {@code source} must be different arrays. */
     private static void addMultiple(byte[] target, byte[] source, int factor, int offset) {
         if (factor == 1) {
             for (int index = offset; index < source.length; index++) {
@@ -76,8 +83,24 @@ final class ErasureCode {
             return;
         }
         byte[] products = PRODUCTS[factor];
-        for (int index = offset; index < source.length; index++) {
+        int wordEnd = source.length - (source.length - offset) % Integer.BYTES;
+        // A product is the sum of the products of the byte's bits.
+        for (int bit = 0; bit < Byte.SIZE; bit += 2) {
+            addBitPairProducts(target, source, offset, wordEnd, bit, products);
+        }
+        for (int index = wordEnd; index < source.length; index++) {
             target[index] ^= products[source[index] & 0xFF];
+        }
+    }
+
+    /** The compiler vectorizes this loop, but neither a longer one nor table lookups. */
+    private static void addBitPairProducts(byte[] target, byte[] source, int start, int end, int bit, byte[] products) {
+        int lowProduct = products[1 << bit] & 0xFF;
+        int highProduct = products[2 << bit] & 0xFF;
+        for (int index = start; index < end; index += Integer.BYTES) {
+            int bits = (int) INT_VIEW.get(source, index) >>> bit;
+            int sum = ((bits & LOW_BITS) * lowProduct) ^ (((bits >>> 1) & LOW_BITS) * highProduct);
+            INT_VIEW.set(target, index, (int) INT_VIEW.get(target, index) ^ sum);
         }
     }
 }

@@ -12,6 +12,7 @@ final class MeteredSocket {
     private StripeSocket.State state;
     private long sampleNanos;
     private long writeNanos;
+    private long writeRetransmissionCount;
     private long unsampledPacketCount;
 
     MeteredSocket(StripeSocket socket, RetransmissionRate rate, long nowNanos) {
@@ -50,15 +51,20 @@ final class MeteredSocket {
         return writeNanos;
     }
 
-    /** Reads the state of a busy socket only once for each {@code nowNanos}. */
-    boolean isIdle(long nowNanos) {
-        return (sampleNanos != nowNanos || state.unacknowledgedPackets() == 0)
+    /**
+     * Reading the state is a system call, and a stripe with a loss stays busy for several round trips. So a busy socket is
+     * read once for each {@code nowNanos}, and only twice per round trip once it has retransmitted.
+     */
+    boolean isIdle(long nowNanos, long roundTripNanos) {
+        long backoffNanos = state.retransmissionCount() > writeRetransmissionCount ? roundTripNanos / 2 : 0;
+        return (nowNanos - sampleNanos > backoffNanos || state.unacknowledgedPackets() == 0)
                 && sampleState(nowNanos).unacknowledgedPackets() == 0
                 && state.freePackets() > 0;
     }
 
     void writePiece(byte[] piece, long nowNanos) {
         writeNanos = nowNanos;
+        writeRetransmissionCount = state.retransmissionCount();
         recordWrite(piece.length);
         socket.writePiece(piece);
     }

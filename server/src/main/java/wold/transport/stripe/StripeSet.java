@@ -84,7 +84,7 @@ final class StripeSet {
             if (nowNanos - stripe.getWriteNanos() < MICROSECONDS.toNanos(minRoundTripMicros)) {
                 break;
             }
-            if (stripe.isIdle(nowNanos)) {
+            if (stripe.isIdle(nowNanos, MICROSECONDS.toNanos(minRoundTripMicros))) {
                 iterator.remove();
                 activeStripes.add(stripe);
                 StripeSocket.State state = stripe.getLastState();
@@ -115,17 +115,29 @@ final class StripeSet {
 
     void growWindow(long waitingPacketCount, long nowNanos) {
 
+        if (nowNanos - growthResumeNanos < 0) {
+            return;
+        }
         double limit = Math.min(
                 policy.maxStripeCount,
                 INITIAL_STRIPE_LIMIT + WINDOW_GAIN * getPacketsPerRoundTrip() / meanPiecePackets);
         double targetCount = Math.min(limit, activeStripes.size() + 1 + waitingPacketCount / meanPiecePackets);
-        while (activeStripes.size() + pendingDialCount + 1 <= targetCount && nowNanos - growthResumeNanos >= 0) {
+        if (wasRecentlyCongested(nowNanos)) {
+            // All the spare stripes at once would refill the network's queue with several round trips.
+            targetCount = Math.min(targetCount, activeStripes.size() + getAdjustmentCount());
+            growthResumeNanos = nowNanos + ADJUSTMENT_INTERVAL_NANOS;
+        }
+        while (activeStripes.size() + pendingDialCount + 1 <= targetCount) {
             if (!spareStripes.isEmpty()) {
                 activeStripes.addFirst(spareStripes.pop());
             } else if (!dialStripe()) {
                 return;
             }
         }
+    }
+
+    private int getAdjustmentCount() {
+        return 1 + activeStripes.size() / 8;
     }
 
     private boolean dialStripe() {
@@ -147,7 +159,7 @@ final class StripeSet {
         }
         congestionNanos = nowNanos;
         growthResumeNanos = nowNanos + ADJUSTMENT_INTERVAL_NANOS;
-        for (int remaining = Math.ceilDiv(activeStripes.size(), 8); remaining > 0; remaining--) {
+        for (int remaining = Math.min(activeStripes.size(), getAdjustmentCount()); remaining > 0; remaining--) {
             spareStripes.push(activeStripes.removeLast());
         }
         if (activeStripes.isEmpty()) {

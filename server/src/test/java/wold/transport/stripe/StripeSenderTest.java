@@ -61,7 +61,10 @@ class StripeSenderTest {
         link.lossRate = 0.001;
         link.packetsPerMilli = 3;
         link.sendFrames(FRAME_BYTES, 2, 10_001);
-        assertThat(link.queueMillis).isLessThan(60);
+        for (int step = 0; step < 250; step++) {
+            assertThat(link.queueMillis).isLessThan(60);
+            link.sendFrames(FRAME_BYTES, 2, 20);
+        }
         link.sendFrames(40 * FRAME_BYTES, 1, 2);
         assertThat(link.sender.isQueueFull()).isTrue();
     }
