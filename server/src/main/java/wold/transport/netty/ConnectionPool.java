@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -56,7 +57,7 @@ final class ConnectionPool {
     /** The dials since the last handshake. */
     private final Int2IntCounterMap attemptCountByNodeId = new Int2IntCounterMap(0);
 
-    private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+    private volatile long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
     ConnectionPool(TcpNetwork network, int poolIndex, EventLoop eventLoop) {
         this.network = network;
@@ -128,7 +129,16 @@ final class ConnectionPool {
         }
     }
 
-    /** Logs at a limited rate, because a misconfigured peer is dialed again and again. */
+    /** Runs {@code task} later, unless the loop has stopped. Any thread may call it. */
+    void postTask(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException exception) {
+            LOG.debug("the loop of pool={} has stopped", poolIndex, exception);
+        }
+    }
+
+    /** Logs at a limited rate, because a misconfigured peer is dialed again and again. Any thread may call it. */
     void logWarning(Object address, Throwable cause) {
         long nowNanos = System.nanoTime();
         if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
@@ -193,20 +203,31 @@ final class ConnectionPool {
     private PeerConnection dialAddress(int nodeId, HostAndPort address, @Nullable StripedLink link) {
         Channel channel = new EpollSocketChannel();
         configureChannel(channel);
-        eventLoop.register(channel);
-        channel.write(Unpooled.wrappedBuffer(new byte[] {(byte) (link == null ? poolIndex : link.peerLinkId)}));
+        PeerConnection connection = PeerConnection.createDialed(this, channel, nodeId, link);
+        if (link == null) {
+            eventLoop.register(channel);
+            startDial(channel, connection, address, (byte) poolIndex);
+        } else {
+            link.stripeThread.register(channel);
+            link.stripeThread.execute(() -> startDial(channel, connection, address, (byte) link.peerLinkId));
+        }
+        return connection;
+    }
+
+    /** Must run on the channel's thread. A write from another one would bypass the TLS handler until that has been added. */
+    private void startDial(Channel channel, PeerConnection connection, HostAndPort address, byte peerPool) {
+        channel.write(Unpooled.wrappedBuffer(new byte[] {peerPool}));
         TcpSettings.Tls tls = network.settings.tls();
         if (tls != null) {
             channel.pipeline()
                     .addLast(tls.getClientContext()
                             .newHandler(channel.alloc(), address.host(), address.port(), network.handshakeExecutor));
         }
-        PeerConnection connection = PeerConnection.attachDialed(this, channel, nodeId, link);
+        connection.attachDialed();
 
         network.resolver
                 .resolveAddress(address)
-                .thenAcceptAsync(resolved -> connectChannel(channel, connection, resolved), eventLoop);
-        return connection;
+                .thenAcceptAsync(resolved -> connectChannel(channel, connection, resolved), channel.eventLoop());
     }
 
     private void connectChannel(Channel channel, PeerConnection connection, InetSocketAddress address) {

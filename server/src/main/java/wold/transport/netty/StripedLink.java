@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,11 +27,16 @@ final class StripedLink {
     final int peerId;
     final long peerLinkId;
 
+    /** The channels of dialed stripes belong to this thread, and all other state to the pool's loop. */
+    final EventLoop stripeThread = StripeThreads.selectThread();
+
+
     private final ConnectionPool pool;
     private final StripeSender sender;
     private final StripeReceiver receiver = new StripeReceiver(this::decodeFrames);
     private final FrameCodec streamCodec = new FrameCodec();
     private final Set<PeerConnection> stripes = new HashSet<>();
+    private List<Runnable> stripeWrites = new ArrayList<>();
     private boolean isPollScheduled;
 
     StripedLink(ConnectionPool pool, StripePolicy policy, PeerConnection primary, int peerId, long peerLinkId) {
@@ -54,6 +61,11 @@ final class StripedLink {
         sender.queueFrame(ByteBufUtil.getBytes(frame));
         frame.release();
         sendPieces();
+    }
+
+    /** Runs {@code write} on {@link #stripeThread}, with one wake-up for all the pieces that are being sent. */
+    void queueStripeWrite(Runnable write) {
+        stripeWrites.add(write);
     }
 
     void receiveDirectFrame(byte[] frame, long sendMicros) {
@@ -96,6 +108,11 @@ final class StripedLink {
 
     private void sendPieces() {
         sender.sendPieces(System.nanoTime());
+        if (!stripeWrites.isEmpty()) {
+            List<Runnable> writes = stripeWrites;
+            stripeWrites = new ArrayList<>();
+            stripeThread.execute(() -> writes.forEach(Runnable::run));
+        }
         if (sender.hasBacklog() && !isPollScheduled && primary.isOpen()) {
             isPollScheduled = true;
             pool.eventLoop.schedule(

@@ -160,7 +160,7 @@ public final class StripeSender {
 
     private void encodeBlock(long nowNanos) {
         int maxPiecePackets = Math.clamp(
-                Math.round(PIECE_WINDOW_FACTOR / Math.sqrt(rate.getExpectedRate())),
+                (long) Math.ceil(PIECE_WINDOW_FACTOR / Math.sqrt(rate.getExpectedRate())),
                 MIN_PIECE_PACKETS,
                 StripeSocket.INITIAL_WINDOW_PACKETS);
         int maxBodyBytes = Math.min(
