@@ -14,8 +14,8 @@ import wold.gateway.header.HeaderName;
 import wold.gateway.json.JsonReader;
 import wold.item.ItemWriter;
 import wold.item.ValueType;
-import wold.runtime.Clock;
-import wold.runtime.TimerWheel;
+import wold.time.Clock;
+import wold.time.TimerWheel;
 import wold.transaction.support.ChainedTable;
 
 /**

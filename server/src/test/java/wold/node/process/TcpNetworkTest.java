@@ -5,6 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.SelfSignedCertificate;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +24,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,9 +42,30 @@ import wold.transport.netty.TcpSettings;
 /** Real loops and sockets on loopback. */
 @Timeout(60)
 class TcpNetworkTest {
+    private TcpSettings.@Nullable Tls tls;
     private final List<Peer> peers = new ArrayList<>();
 
     private record Arrival(int senderId, byte[] frame, String threadName) {}
+
+    private record SharedCertificate(SslContext getClientContext, SslContext getServerContext, boolean hasNodeIds)
+            implements TcpSettings.Tls {
+        @SuppressWarnings("deprecation") // Its replacement would be a further dependency.
+        static SharedCertificate createContexts() throws Exception {
+            var certificate = new SelfSignedCertificate("localhost", "EC", 256);
+            certificate.delete();
+            return new SharedCertificate(
+                    SslContextBuilder.forClient()
+                            .keyManager(certificate.key(), certificate.cert())
+                            .trustManager(certificate.cert())
+                            .endpointIdentificationAlgorithm(null)
+                            .build(),
+                    SslContextBuilder.forServer(certificate.key(), certificate.cert())
+                            .trustManager(certificate.cert())
+                            .clientAuth(ClientAuth.REQUIRE)
+                            .build(),
+                    false);
+        }
+    }
 
     private final class Peer implements Network.Receiver, LoopThread.Work {
         final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
@@ -68,7 +94,7 @@ class TcpNetworkTest {
             port = ((InetSocketAddress) listener.localAddress()).getPort();
             var self = new PeerIdentity(nodeId, "node" + nodeId, "site" + nodeId, host + ":" + port);
             network = new TcpNetwork(
-                    new TcpSettings(clusterId, self, null, conditions),
+                    new TcpSettings(clusterId, self, tls, conditions),
                     loops.stream().map(LoopThread::getEventLoop).toList(),
                     List.of());
             network.setReceiver(this);
@@ -180,8 +206,10 @@ class TcpNetworkTest {
         assertThat(first.network.getConnectionCount()).isEqualTo(1);
     }
 
-    @Test
-    void keepsFrameOrderAcrossStripesAndClosesThemWithThePeer() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsFrameOrderAcrossStripesAndClosesThemWithThePeer(boolean usesTls) throws Exception {
+        tls = usesTls ? SharedCertificate.createContexts() : null;
         Peer first = new Peer(1);
         Peer second = new Peer(2, "cluster", Map.of(), "127.0.0.2");
         first.network.registerPeer(2, "127.0.0.2:" + second.port);
@@ -203,6 +231,9 @@ class TcpNetworkTest {
                 }
             }
         }
+        int openCount = first.network.getConnectionCount();
+        Thread.sleep(500);
+        assertThat(first.network.getConnectionCount()).as("no stripe fails its handshake").isGreaterThan(1).isGreaterThanOrEqualTo(openCount);
         second.stopLoops();
         while (first.network.getConnectionCount() > 0) {
             Thread.sleep(10);
