@@ -157,8 +157,6 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 // A memory-mapped statistics file can block a safepoint behind the disk.
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",
-                // A recycled buffer object has left the CPU cache (journal/transport-cpu.md).
-                "-Dio.netty.recycler.maxCapacityPerThread=0",
                 "-Dio.netty.allocator.type=pooled"));
         if (sharesCore) {
             // On a part of a core the optimizing compiler takes minutes (journal/thousand-machines.md).
