@@ -89,6 +89,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [replica-cpu](replica-cpu.md): Cheaper checkpoints, and the changes and JVM options that gained nothing.
 - [event-loop](event-loop.md): Paced event loops, and their peer connections.
 - [loop-period](loop-period.md): The loop period grows while the cores are busy.
+- [transport-cpu](transport-cpu.md): epoll and BoringSSL stay; io_uring, other allocators and faster LZ4 settings gain nothing.
 - [packet-loss](packet-loss.md): Links between sites stripe frames over several connections, with parity.
 - [link-threads](link-threads.md): Separate threads compress, encrypt and send the loops' frames.
 - [loop-cycle](loop-cycle.md): A busy node reads its links, runs its loops, sends and syncs in one cycle.

@@ -221,6 +221,51 @@ Of the gateway's 55 µs, `send` took 17.7, `recv` 8.2 and `epoll_wait` 3.3. On l
 - Writing to the socket past Netty's pipeline would save about 2 µs, but not with TLS, which every deployment uses.
 - io_uring was [within the noise](roofline.md).
 
+## Towards the roofline
+
+At 24c897c the gateway took 14 to 16 µs of a purchase without its sockets, against a roofline of 4.5. Commit f3213d6 has the changes below.
+**They save about 1 µs over HTTP/2 and 3 over HTTP/1.1, and 1.3 more once requests take over 90 ms. The roofline is missed by a factor of three.**
+The machine was shared, and its speed varied by 40%, so the versions ran at the same time.
+
+| change | method | before, µs | after, µs |
+| --- | --- | --- | --- |
+| Programs are written from their end, integers take one pass, and a pattern keeps its key locator | `GatewayBenchmark 2 20`, median rounds of three runs | 6.0, 6.2, 7.2 | 5.2, 5.8, 5.9 |
+| A request of one HEADERS and one DATA frame bypasses Netty's frame reader; signatures are compared by words | The same, on top of the row above | 5.2, 5.8, 5.9 | 5.1, 5.3, 5.4 |
+| HTTP/1.1 header names are cached; the same signatures | `GatewayBenchmark 1 1`, likewise; within the noise | 5.7, 6.6, 7.2 | 5.8, 6.0, 6.3 |
+| A table decodes Huffman codes of up to eight bits, which the generator does not send | `LibraryBenchmark hpack-huffman` | 2.8, 3.1, 3.1 | 2.3, 2.4, 2.4 |
+| A connection's objects are prefetched before a read and a write | Netty and HTTP/1.1 in user space; one profile of two followers at 15,000/s | 11.6 | 9.7 |
+| A resend check compares the time before it measures the request | One profile each, with a p50 of 150 ms | 1.5 | 0.2 |
+
+Three alternating runs on a quiet machine, with 15 s measured after a ramp of 28 s. Both clusters ran at once, and every audit passed.
+
+| cluster | before: µs per purchase; % on time | after |
+| --- | --- | --- |
+| `--client stock` at 90,000/s, one node per site, 12 cores | 131, 125, 126; 92.8, 97.9, 97.6 | 122, 126, 111; 98.9, 96.6, 99.99 |
+| HTTP/2 at 30,000/s, two one-loop nodes per site with TLS, 8 cores | 146, 184, 184; at least 99.999 | 185, 141, 182; 100 |
+
+The second row resolves nothing: its cost follows the loop period, and both cheap runs had a p50 of over 70 ms instead of 55. **Stock clients saturate 12 cores at half of their target of 180,000/s.**
+
+What remains, per purchase that a follower receives over HTTP/1.1, in one profile at 15,000/s. An iteration had about five requests there.
+
+| stage | µs | with warm caches | limit |
+| --- | --- | --- | --- |
+| `send`, of which half is the client's receive path on loopback | 15.8 | | One system call for each response |
+| `recv` and `epoll_wait`, peers included | 10.5 | | [io_uring is no cheaper](transport-cpu.md) |
+| Netty and HTTP/1.1, peers' reads included | 9.7 | | Cache misses on 3 KB of state per connection |
+| SHA-256 | 2.3 | 1.7 | 46 blocks that each depend on the one before. Nine are the payload digest, which stored tokens fix |
+| The rest of SigV4, patterns and validation | 6.7 | 2.9 | Flat: no method has over 0.4 µs |
+| Routing, dispatch, notices and the response | 6.8 | | Cache misses after the wait of 45 ms |
+
+Failures, and what was not built:
+
+- **Batch passes** were expected to keep each stage's code in the instruction cache. A throwaway patch of `GatewayBenchmark`'s classes verified 20 requests, then parsed them, then
+  sent them. It took 6.1 and 6.2 µs, against 6.4 and 6.2.
+- **JVM options:** the default inlining, AVX2, no loop unrolling and the parallel collector were all within 5%. A young generation that fits L2 was slower.
+- **SHA-256 of 16 requests in vector lanes** would save about 1 µs by arithmetic. The Vector API is unusable without the optimizing compiler, which small nodes turn off.
+- **Prefetching a waiting request's four objects** before its response would save at most 0.7 µs, by their samples.
+- **The arrival stamps** cost an `ioctl` for each connection every 250 ms: 1.1 µs per purchase, and 5.8 once overloaded stock clients had opened more connections. One
+  `epoll_wait` on a set of only the client sockets could show that most are empty. That is the largest remaining gain for stock clients.
+
 ## What went wrong
 
 - Backpressure stopped reading whenever a channel was not writable. A channel whose output is shut down is never

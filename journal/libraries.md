@@ -36,7 +36,7 @@ cluster benchmark, and 2 µs of one that does not.
 - **HPACK** has the least gain for its size, 237 lines. In a first comparison Netty validated no header names, and took 548 ns
   against 414, so it replaced the decoder (563484c; the library's three rows need that build). With validation, and the server's JVM options, the
   difference doubled, and 1fbcbeb reverted the change. Netty copies each literal value and has an indexed name validated in each request.
-  Clients that Huffman-code their headers gain nothing, because Netty decodes those strings in both variants.
+  Clients that Huffman-code their headers gained nothing, because Netty decoded those strings in both variants; [a table](gateway.md#towards-the-roofline) now decodes most.
 - **`JsonReader`** encodes a value from the request's bytes, where Jackson first creates a string.
 - **`ChainedTable`** keeps consecutive ids in neighboring slots. It also lets a batch prefetch its slots, which the program does not use.
 - **`TimerWheel`** was expected to equal Agrona's, and nearly does with short iterations. Agrona searches a tick's slots linearly for a

@@ -57,11 +57,27 @@ The loops poll more often at this load, so the CPU figures cannot show a small c
 
 A test on real sockets found that the sender did not count the frames written before the handshake, so the receiver discarded later blocks.
 
+## The leader's loop
+
+A two-core node has one loop. In a profile at 1% loss, the transport took 30 µs per purchase of the leader's loop, against 17 without loss. A trace showed no false
+congestion at 10,000/s, so that guess was wrong. A stripe's round trip does include the wait for the receiving loop, which reached 12 ms of the 25 that count as congestion.
+
+| change | method | before | after |
+| --- | --- | --- | --- |
+| Parity is computed by a loop that the compiler vectorizes | ns per byte, with warm caches | 0.54 | 0.12 |
+| A stripe that has retransmitted is read twice per round trip | `TCP_INFO` calls/s in `ModelLink` at 100 Mbit/s | 10,300 | 6,000 |
+| A piece's size is rounded up | The measured loss from which it has two packets instead of three | 1.44%, which a true 1% reached | 2.25% |
+| Stripe threads encrypt and write the pieces | µs per purchase that left the leader's loop, with those threads' wake-ups | | 10 |
+| After congestion, the window grows by an eighth per 100 ms | The queue of a full `ModelLink` after 10 s, 16 seeds | 0 to 121 ms | 1 to 39 ms |
+
+The test of that queue had sampled one instant, and would have failed with 7 of the 16 seeds. It now samples for 5 s.
+
+The first version of the stripe threads built a stripe's pipeline on the loop. The handshake then sometimes bypassed TLS, and the peer closed the stripe.
+
 ## Limits
 
 - **1% loss misses its target of 99% at higher rates.** In one run each of `scripts/benchmark-events`, 88.5% were on time with one node per site at 25,000/s (p50 137 ms),
-  and 98.4% with four at 50,000/s. The cause was not profiled. The likely one is the loop's CPU: it writes each piece of three packets itself, and was 92% busy at 20,000/s.
-  The next steps are to write pieces on a link thread, to batch those writes with io_uring, and to vectorize the parity.
+  and 98.4% with four at 50,000/s. Those runs predate the changes above, and were not repeated.
 - **A site with 20% loss is cut off too late.** At 8,000/s, 5.3 s of traffic were late, against a target of 0.4 s. The probes need about 4 s to collect their evidence.
   The data links would have it sooner, but their own congestion can look the same.
 - **Parity needs bandwidth.** A cap of 60 Mbit/s for a load of 57 left 99.995% on time, against 100% for f33c1e6. Directly after 1% loss, an earlier build had 77% under that cap.

@@ -30,7 +30,6 @@ final class StripedLink {
     /** The channels of dialed stripes belong to this thread, and all other state to the pool's loop. */
     final EventLoop stripeThread = StripeThreads.selectThread();
 
-
     private final ConnectionPool pool;
     private final StripeSender sender;
     private final StripeReceiver receiver = new StripeReceiver(this::decodeFrames);

@@ -12,7 +12,8 @@ final class ErasureCode {
     private static final int FIELD_SIZE = 256;
     private static final int FIELD_POLYNOMIAL = 0x11D;
     private static final int LOW_BITS = 0x01010101;
-    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle INT_VIEW =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
     private static final byte[][] PRODUCTS = new byte[FIELD_SIZE][FIELD_SIZE];
     private static final int[] INVERSES = new int[FIELD_SIZE];
 

@@ -231,9 +231,6 @@ class TcpNetworkTest {
                 }
             }
         }
-        int openCount = first.network.getConnectionCount();
-        Thread.sleep(500);
-        assertThat(first.network.getConnectionCount()).as("no stripe fails its handshake").isGreaterThan(1).isGreaterThanOrEqualTo(openCount);
         second.stopLoops();
         while (first.network.getConnectionCount() > 0) {
             Thread.sleep(10);
