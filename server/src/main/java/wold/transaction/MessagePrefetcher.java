@@ -1,9 +1,6 @@
 package wold.transaction;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.Function;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.coordinator.Attempt;
 import wold.transaction.coordinator.AttemptTable;
@@ -24,16 +21,16 @@ final class MessagePrefetcher {
     /** Fewer cache misses cost less than reading the whole filters. */
     private static final int MIN_FILTER_LOOKUP_COUNT = 12;
 
-    /** Lookups of one kind: the index of each one's message, and its hash or log index. */
+    /** Lookups of one kind: the index of each one's message, and its hash. */
     private static final class Lookups {
         final int[] messageIndexes = new int[4 * MessageBatch.CAPACITY];
-        final long[] values = new long[messageIndexes.length];
+        final int[] values = new int[messageIndexes.length];
         int count;
 
-        void addLookup(int messageIndex, long value) {
+        void addLookup(int messageIndex, int hash) {
             if (count < values.length) {
                 messageIndexes[count] = messageIndex;
-                values[count++] = value;
+                values[count++] = hash;
             }
         }
     }
@@ -49,8 +46,8 @@ final class MessagePrefetcher {
     private final Lookups tokens = new Lookups();
     private final Lookups markKeys = new Lookups();
     private final long[] tokenLows = new long[MessageBatch.CAPACITY];
-    private final Lookups attemptIndexes = new Lookups();
-    private final Lookups voteIndexes = new Lookups();
+    private final int[] attemptHashes = new int[MessageBatch.CAPACITY];
+    private int attemptCount;
     private boolean areFiltersWarm;
 
     MessagePrefetcher(ContentionTracker contention, TailItems items, AttemptTable attempts) {
@@ -74,8 +71,7 @@ final class MessagePrefetcher {
         coldParticipants.count = 0;
         tokens.count = 0;
         markKeys.count = 0;
-        attemptIndexes.count = 0;
-        voteIndexes.count = 0;
+        attemptCount = 0;
         for (int index = 0; index < count; index++) {
             queueLookups(leaders[index], index, messages[index]);
         }
@@ -88,18 +84,19 @@ final class MessagePrefetcher {
                 + prefetchShards(leaders, coldParticipants, false)
                 + prefetchTokens(leaders)
                 + prefetchMarks(leaders)
-                + prefetchElements(leaders);
+                + attempts.prefetchAttempts(attemptHashes, attemptCount);
     }
 
     private void queueLookups(ShardLeader leader, int messageIndex, Message.LeaderMessage message) {
         boolean isCoordinator = false;
         if (message instanceof Message.VoteReport report) {
             isCoordinator = true;
-            attemptIndexes.addLookup(messageIndex, report.attempt().index());
-        } else if (message instanceof Message.Resolve resolve) {
-            if (resolve.voteId() != null) {
-                voteIndexes.addLookup(messageIndex, resolve.voteId().index());
+            int hash = Attempt.hashId(report.attempt());
+            if (attemptCount == 0 || attemptHashes[attemptCount - 1] != hash) {
+                attemptHashes[attemptCount++] = hash;
             }
+        } else if (message instanceof Message.Resolve resolve) {
+            markKeys.addLookup(messageIndex, VoteTable.hashAttempt(resolve.attempt()));
         } else if (message instanceof Message.Prepare prepare) {
             markKeys.addLookup(messageIndex, VoteTable.hashAttempt(prepare.attempt()));
             for (int index = 0; index < prepare.operations().size(); index++) {
@@ -139,7 +136,7 @@ final class MessagePrefetcher {
         }
         for (int index = 0; index < lookups.count; index++) {
             ShardLeader leader = leaders[lookups.messageIndexes[index]];
-            sum += (isCoordinator ? leader.attempts : leader.marks).prefetchArrays();
+            sum += (isCoordinator ? leader.attempts : leader.marks).prefetchEnd();
         }
         return sum;
     }
@@ -148,51 +145,42 @@ final class MessagePrefetcher {
         long sum = 0;
         for (int index = 0; index < tokens.count; index++) {
             ShardLeader leader = leaders[tokens.messageIndexes[index]];
-            sum += leader.ledger.prefetchSlot(tokenLows[index])
-                    + leader.attempts.prefetchBucket((int) tokens.values[index]);
+            sum += leader.ledger.prefetchSlot(tokenLows[index]) + leader.attempts.prefetchBucket(tokens.values[index]);
         }
-
+        for (int index = 0; index < tokens.count; index++) {
+            sum += attempts.prefetchSlot(leaders[tokens.messageIndexes[index]].getTailPosition());
+        }
         return sum;
     }
 
     private long prefetchMarks(ShardLeader[] leaders) {
+        int[] messageIndexes = markKeys.messageIndexes;
+        int[] values = markKeys.values;
         long sum = 0;
         for (int index = 0; index < markKeys.count; index++) {
-            sum += leaders[markKeys.messageIndexes[index]].marks.prefetchBucket((int) markKeys.values[index]);
+            sum += leaders[messageIndexes[index]].marks.prefetchBucket(values[index]);
         }
-        return sum;
-    }
-
-    private long prefetchElements(ShardLeader[] leaders) {
-        List<Attempt> foundAttempts = new ArrayList<>(attemptIndexes.count);
-        List<Mark> foundVotes = new ArrayList<>(voteIndexes.count);
-        long sum = findElements(leaders, attemptIndexes, leader -> leader.attempts, foundAttempts)
-                + findElements(leaders, voteIndexes, leader -> leader.marks, foundVotes);
-        for (int index = 0; index < foundVotes.size(); index++) {
-            sum += foundVotes.get(index).prefetchFields();
+        // The remaining passes follow only the keys that may be present.
+        int count = 0;
+        for (int index = 0; index < markKeys.count; index++) {
+            messageIndexes[count] = messageIndexes[index];
+            values[count] = values[index];
+            count += leaders[messageIndexes[index]].marks.mayContainKey(values[index]) ? 1 : 0;
         }
-        for (int index = 0; index < foundAttempts.size(); index++) {
-            sum += foundAttempts.get(index).prefetchFields();
+        for (int index = 0; index < count; index++) {
+            sum += leaders[messageIndexes[index]].marks.prefetchNewestKey(values[index]);
         }
-        for (int index = 0; index < foundAttempts.size(); index++) {
-            sum += foundAttempts.get(index).prefetchReferences();
+        for (int index = 0; index < count; index++) {
+            SweepList<Mark> marks = leaders[messageIndexes[index]].marks;
+            values[index] = marks.seekKey(values[index]) ? marks.getKeyElementIndex() : -1;
         }
-        for (int index = 0; index < foundAttempts.size(); index++) {
-            sum += foundAttempts.get(index).prefetchParts();
-        }
-        return sum;
-    }
-
-    private static <T> long findElements(
-            ShardLeader[] leaders, Lookups logIndexes, Function<ShardLeader, SweepList<T>> getList, List<T> found) {
-        long sum = 0;
-        for (int index = 0; index < logIndexes.count; index++) {
-            SweepList<T> list = getList.apply(leaders[logIndexes.messageIndexes[index]]);
-            sum += list.prefetchSlot(list.estimateSlot(logIndexes.values[index]));
-        }
-        for (int index = 0; index < logIndexes.count; index++) {
-            SweepList<T> list = getList.apply(leaders[logIndexes.messageIndexes[index]]);
-            list.copyElement(list.findSlot(logIndexes.values[index]), found);
+        for (int index = 0; index < count; index++) {
+            sum += values[index] < 0
+                    ? 0
+                    : leaders[messageIndexes[index]]
+                            .marks
+                            .getElement(values[index])
+                            .prefetchFields();
         }
         return sum;
     }

@@ -7,8 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -73,7 +71,7 @@ class InFlightCollectionsTest {
         List<String> visits = new ArrayList<>();
         for (int sweep = 0; sweep < 5; sweep++) {
             int currentSweep = sweep;
-            list.addElement(sweep, sweep);
+            list.addElement(sweep);
             list.sweepElements(element -> {
                 visits.add(currentSweep + ":" + element);
                 return element != 0 || currentSweep == 4;
@@ -91,7 +89,7 @@ class InFlightCollectionsTest {
         var list = new SweepList<Integer>();
         List<Key> expected = new ArrayList<>();
         for (int element = 0; element < 4_000; element++) {
-            list.addElement(element, element);
+            list.addElement(element);
             for (int count = random.nextInt(4); count > 0; count--) {
                 expected.add(new Key(createCollidingHash(random), element, random.nextLong()));
                 list.addKey(expected.getLast().hash(), expected.getLast().value());
@@ -120,34 +118,8 @@ class InFlightCollectionsTest {
                     .isEqualTo(expected.stream()
                             .filter(key -> key.hash() == hash && key.value() >= 0)
                             .toList());
-            assertThat(IntStream.range(0, list.getKeySlotCount())
-                            .filter(list::seekKeyAt)
-                            .count())
-                    .isEqualTo(expected.size());
+            assertThat(list.getKeyCount()).isEqualTo(expected.size());
         }
-    }
-
-    @Test
-    void findsElementsByLogIndexAndBoundsTheSlotsBehindOneThatNeverFinishes() {
-        Random random = new Random(1);
-        var list = new SweepList<Long>();
-        var expected = new TreeSet<Long>();
-        int maxElementCount = 0;
-        for (long logIndex = 1;
-                logIndex < 1_000_000;
-                logIndex += 1 + random.nextInt(random.nextInt(50) == 0 ? 5_000 : 8)) {
-            list.addElement(logIndex, logIndex);
-            expected.add(logIndex);
-            maxElementCount = Math.max(maxElementCount, expected.size());
-            if (random.nextInt(40) == 0) {
-                list.sweepElements(visited -> visited > 1 && random.nextInt(3) > 0 && expected.remove(visited));
-            }
-            for (long sought : new long[] {1, logIndex, logIndex + 1, logIndex - random.nextInt(600)}) {
-                assertThat(list.findElement(sought)).isEqualTo(expected.contains(sought) ? (Long) sought : null);
-            }
-            assertThat(list.getSlotCount()).isLessThanOrEqualTo(3 * maxElementCount);
-        }
-        assertThat(list.streamElements()).containsExactlyElementsOf(expected);
     }
 
     private static int createCollidingHash(Random random) {

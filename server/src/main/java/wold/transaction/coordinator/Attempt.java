@@ -21,6 +21,7 @@ import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.ChainedTable;
 import wold.transaction.support.RequestMemory;
 
 /**
@@ -32,7 +33,7 @@ import wold.transaction.support.RequestMemory;
  * RECOVERING (at a later leader)             -> DECIDED -> FINALIZING
  * </pre>
  */
-public final class Attempt implements Runnable {
+public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnable {
     enum Phase {
         VOTING,
         RECOVERING,
@@ -68,7 +69,7 @@ public final class Attempt implements Runnable {
     /** The position of the Begin. */
     final long term;
 
-    public final long index;
+    final long index;
     // The token and the payload digest, without objects that the garbage collector would have to copy.
     private final long tokenHigh;
     private final long tokenLow;
@@ -131,6 +132,7 @@ public final class Attempt implements Runnable {
 
     Attempt(ShardLeader leader, Position id, Command.Begin begin, long startMillis, Consumer<Attempt> check) {
 
+        super(hashId(id));
         this.leader = leader;
         term = id.term();
         index = id.index();
@@ -172,6 +174,11 @@ public final class Attempt implements Runnable {
         return parts;
     }
 
+    public static int hashId(Position id) {
+        // The attempts of a shard get neighbouring slots, which share cache lines.
+        return ChainedTable.mixBits(id.shard()) + (int) id.index();
+    }
+
     @Override
     public void run() {
         check.accept(this);
@@ -198,17 +205,12 @@ public final class Attempt implements Runnable {
     }
 
     /** Reads fields from every cache line of this object. */
-    public long prefetchFields() {
-        return term + startMillis + decisionIndex + (lastAgent == null ? 0 : 1);
-    }
-
-    /** Follows {@link #prefetchFields}. */
-    public long prefetchReferences() {
-        return parts.length + (firstCaller == null ? 0 : firstCaller.requestId());
+    long prefetchFields() {
+        return hash + term + payloadLow + (isThrottled ? 1 : 0);
     }
 
     /** Reads up to three parts, without a loop whose mispredicted exit would keep the cache misses from overlapping. */
-    public long prefetchParts() {
+    long prefetchParts() {
         return parts[0].prefetchFields()
                 + parts[parts.length / 2].prefetchFields()
                 + parts[parts.length - 1].prefetchFields();

@@ -15,11 +15,12 @@ import wold.transaction.replica.ShardLeader;
  */
 final class AttemptFinisher {
     private final LoopServices services;
-
+    private final AttemptTable attempts;
     private final LongArrayList endedIndexes = new LongArrayList();
 
-    AttemptFinisher(LoopServices services) {
+    AttemptFinisher(LoopServices services, AttemptTable attempts) {
         this.services = services;
+        this.attempts = attempts;
     }
 
     /** The attempt's Decision must have committed. */
@@ -60,13 +61,11 @@ final class AttemptFinisher {
     /** Ends the leader's finished attempts, with one entry. */
     void sweepAttempts(ShardLeader leader) {
         long sum = 0;
-        for (int slot = 0; slot < leader.attempts.getAgedSlotCount(); slot++) {
-            Attempt attempt = leader.attempts.getElement(slot);
-            sum += attempt == null ? 0 : attempt.prefetchFields();
+        for (int index = 0; index < leader.attempts.getAgedCount(); index++) {
+            sum += leader.attempts.getElement(index).prefetchFields();
         }
-        for (int slot = 0; slot < leader.attempts.getAgedSlotCount(); slot++) {
-            Attempt attempt = leader.attempts.getElement(slot);
-            sum += attempt == null ? 0 : attempt.prefetchParts();
+        for (int index = 0; index < leader.attempts.getAgedCount(); index++) {
+            sum += leader.attempts.getElement(index).prefetchParts();
         }
         services.prefetchSum += sum;
         leader.attempts.sweepElements(this::endIfFinished);
@@ -98,7 +97,7 @@ final class AttemptFinisher {
         }
         attempt.watermarkQueued = true;
         if (isResolved) {
-
+            attempts.removeAttempt(attempt);
             endedIndexes.addLong(attempt.index);
         }
         return isResolved;

@@ -10,16 +10,16 @@ import wold.transaction.replica.ShardLeader;
 
 /** Tells multi-shard reads the votes and the outcome of an attempt whose write mark they have met. */
 final class AttemptInspector {
-
+    private final AttemptTable attempts;
     private final PrepareSender prepares;
 
-    AttemptInspector(PrepareSender prepares) {
-
+    AttemptInspector(AttemptTable attempts, PrepareSender prepares) {
+        this.attempts = attempts;
         this.prepares = prepares;
     }
 
     void inspectAttempt(ShardLeader leader, Caller caller, Request.Inspect inspect) {
-        Attempt attempt = AttemptTable.findById(leader, inspect.attempt());
+        Attempt attempt = attempts.findById(leader, inspect.attempt());
         if (attempt == null) {
             leader.sendReply(caller, new Result.Absent());
             return;

@@ -7,8 +7,10 @@ import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.ChainedTable;
 import wold.transaction.support.SweepList;
 
-/** Finds a leader's attempts whose End is not yet appended, by id and by token. */
+/** The attempts of a loop's leaders whose End is not yet appended, by id and by token. */
+@SuppressWarnings("ReferenceEquality")
 public final class AttemptTable {
+    private final ChainedTable<Attempt> byId = new ChainedTable<>();
 
     /** Clients choose tokens, so they must not be able to predict the slots. */
     private final long seed;
@@ -22,14 +24,52 @@ public final class AttemptTable {
     }
 
     void addAttempt(Attempt attempt, Digest token) {
-
+        byId.addEntry(attempt);
         attempt.leader.addAttempt(attempt);
         attempt.leader.attempts.addKey(hashToken(token), 0);
     }
 
-    static @Nullable Attempt findById(ShardLeader leader, Position id) {
-        Attempt attempt = leader.attempts.findElement(id.index());
-        return attempt != null && attempt.term == id.term() ? attempt : null;
+    /** For an attempt that a sweep removes from its leader. */
+    void removeAttempt(Attempt attempt) {
+        byId.removeEntry(attempt);
+    }
+
+    /** Reads the slots of the ids next to {@code id}. */
+    public int prefetchSlot(Position id) {
+        return byId.prefetchSlot(Attempt.hashId(id));
+    }
+
+    /** Reads the attempts that the first {@code count} of {@code idHashes} probably denote. */
+    public long prefetchAttempts(int[] idHashes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += byId.prefetchSlot(idHashes[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            Attempt attempt = byId.getChain(idHashes[index]);
+            sum += attempt == null ? 0 : attempt.prefetchFields();
+        }
+        for (int index = 0; index < count; index++) {
+            Attempt attempt = byId.getChain(idHashes[index]);
+            sum += attempt == null ? 0 : attempt.parts.length;
+        }
+        for (int index = 0; index < count; index++) {
+            Attempt attempt = byId.getChain(idHashes[index]);
+            sum += attempt == null
+                    ? 0
+                    : attempt.prefetchParts() + (attempt.firstCaller == null ? 0 : attempt.firstCaller.requestId());
+        }
+        return sum;
+    }
+
+    @Nullable
+    Attempt findById(ShardLeader leader, Position id) {
+        Attempt attempt = byId.getChain(Attempt.hashId(id));
+        while (attempt != null
+                && !(attempt.index == id.index() && attempt.term == id.term() && attempt.leader == leader)) {
+            attempt = attempt.next;
+        }
+        return attempt;
     }
 
     @Nullable

@@ -44,9 +44,9 @@ public final class Coordinator {
         this.services = services;
         attempts = new AttemptTable(services.context.random().nextLong());
         prepares = new PrepareSender(services);
-        finisher = new AttemptFinisher(services);
+        finisher = new AttemptFinisher(services, attempts);
         decider = new AttemptDecider(services, prepares, finisher);
-        inspector = new AttemptInspector(prepares);
+        inspector = new AttemptInspector(attempts, prepares);
     }
 
     public AttemptTable getAttempts() {
@@ -95,6 +95,7 @@ public final class Coordinator {
     public void discardAttempts(ShardLeader leader) {
         leader.attempts.markAllAged();
         leader.attempts.sweepElements(attempt -> {
+            attempts.removeAttempt(attempt);
             attempt.setReservedBytes(services.memory, 0);
             if (attempt.outcome == null) {
                 services.admission.addUndecided(-1);
@@ -166,7 +167,7 @@ public final class Coordinator {
     }
 
     public void handleMessage(ShardLeader leader, int senderId, Message.ParticipantMessage message) {
-        Attempt attempt = AttemptTable.findById(leader, message.attempt());
+        Attempt attempt = attempts.findById(leader, message.attempt());
         switch (message) {
             case Message.OrphanQuery query -> finisher.answerOrphanQuery(leader, senderId, query, attempt);
             case Message.OutcomeQuery query -> decider.answerOutcomeQuery(leader, senderId, query, attempt);

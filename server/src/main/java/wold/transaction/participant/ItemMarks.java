@@ -3,6 +3,7 @@ package wold.transaction.participant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.runtime.Invariants;
@@ -79,7 +80,8 @@ final class ItemMarks {
 
     /** Returns the pending marks that write or check an item of {@code tableId}. */
     static List<Mark> listPendingMarks(SweepList<Mark> marks, int tableId) {
-        return marks.streamElements()
+        return IntStream.range(0, marks.getElementCount())
+                .mapToObj(marks::getElement)
                 .filter(mark -> mark.isPending()
                         && mark.getChanges().stream().anyMatch(change -> KeyLayout.getTableId(change.key()) == tableId))
                 .toList();
@@ -90,10 +92,8 @@ final class ItemMarks {
         long startPrefix = getPaddedPrefix(range.start());
         long prefixSpan = getPaddedPrefix(range.end()) - startPrefix;
         var differences = new TreeMap<byte[], Difference>(Arrays::compareUnsigned);
-        for (int keyIndex = 0; keyIndex < marks.getKeySlotCount(); keyIndex++) {
-            if (!marks.seekKeyAt(keyIndex)) {
-                continue;
-            }
+        for (int keyIndex = 0; keyIndex < marks.getKeyCount(); keyIndex++) {
+            marks.seekKeyAt(keyIndex);
             // The partition hash excludes most changes without a read of their marks.
             long hashDistance = Integer.toUnsignedLong((int) (marks.getKeyValue() - startPrefix));
             if (Long.compareUnsigned(hashDistance, prefixSpan) > 0

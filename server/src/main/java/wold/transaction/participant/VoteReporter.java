@@ -53,40 +53,47 @@ public final class VoteReporter {
         for (int index = 0; index < dueLeaders.size(); index++) {
             ShardLeader leader = dueLeaders.get(index);
             // A sweep may have removed some of them. At worst, an older vote is then reported again.
-            leader.tentativeMarkCount = Math.min(leader.tentativeMarkCount, leader.marks.getSlotCount());
-            sum += leader.marks.prefetchSlot(getFirstTentativeSlot(leader));
-        }
-        List<Mark> durableMarks = new ArrayList<>(4 * dueLeaders.size());
-        for (int index = 0; index < dueLeaders.size(); index++) {
-            collectDurableMarks(dueLeaders.get(index), durableMarks);
-        }
-        dueLeaders.clear();
-        for (int index = 0; index < durableMarks.size(); index++) {
-            sum += durableMarks.get(index).prefetchFields();
+            leader.tentativeMarkCount = Math.min(leader.tentativeMarkCount, leader.marks.getElementCount());
+            sum += leader.tentativeMarkCount == 0
+                    ? 0
+                    : getFirstTentativeMark(leader).prefetchFields();
         }
         services.prefetchSum += sum;
-        for (int index = 0; index < durableMarks.size(); index++) {
-            if (durableMarks.get(index) instanceof Vote vote) {
+        for (int index = 0; index < dueLeaders.size(); index++) {
+            reportDurableVotes(dueLeaders.get(index));
+        }
+        dueLeaders.clear();
+        return true;
+    }
+
+    private void reportDurableVotes(ShardLeader leader) {
+        prefetchDurableMarks(leader);
+        leader.firstTentativeIndex = Long.MAX_VALUE;
+        for (; leader.isServing() && leader.tentativeMarkCount > 0; leader.tentativeMarkCount--) {
+            Mark mark = getFirstTentativeMark(leader);
+            if (!leader.isCommitted(mark.index)) {
+                leader.firstTentativeIndex = mark.index;
+                return;
+            }
+            if (mark instanceof Vote vote) {
                 services.reachFaultPoint("participant.afterVoteCommitted");
                 sendReport(vote, true);
             }
         }
-        return true;
     }
 
-    private static void collectDurableMarks(ShardLeader leader, List<Mark> durableMarks) {
-        leader.firstTentativeIndex = Long.MAX_VALUE;
-        for (; leader.isServing() && leader.tentativeMarkCount > 0; leader.tentativeMarkCount--) {
-            int slot = getFirstTentativeSlot(leader);
-            if (!leader.isCommitted(leader.marks.getLogIndex(slot))) {
-                leader.firstTentativeIndex = leader.marks.getLogIndex(slot);
-                return;
-            }
-            leader.marks.copyElement(slot, durableMarks);
+    private void prefetchDurableMarks(ShardLeader leader) {
+        int endIndex = leader.marks.getElementCount();
+        long sum = 0;
+        for (int index = endIndex - leader.tentativeMarkCount;
+                index < endIndex && leader.isCommitted(leader.marks.getElement(index).index);
+                index++) {
+            sum += leader.marks.getElement(index).prefetchFields();
         }
+        services.prefetchSum += sum;
     }
 
-    private static int getFirstTentativeSlot(ShardLeader leader) {
-        return leader.marks.getSlotCount() - leader.tentativeMarkCount;
+    private static Mark getFirstTentativeMark(ShardLeader leader) {
+        return leader.marks.getElement(leader.marks.getElementCount() - leader.tentativeMarkCount);
     }
 }

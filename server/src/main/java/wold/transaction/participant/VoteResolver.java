@@ -19,7 +19,7 @@ final class VoteResolver {
 
     void handleResolve(ShardLeader leader, int senderId, Message.Resolve resolve) {
         Position attempt = resolve.attempt();
-        Vote vote = VoteTable.findVote(leader, attempt, resolve.voteId());
+        Vote vote = VoteTable.findVote(leader, attempt);
         if (vote != null) {
             vote.coordinatorId = senderId;
             // A vote under another id came from a duplicate Prepare after the committed vote was dropped.

@@ -20,9 +20,8 @@ public final class VoteSweeper {
     /** Removes the marks that the store reflects, and drops the votes of decided attempts with one entry. */
     public void sweepMarks(ShardLeader leader) {
         long sum = 0;
-        for (int slot = 0; slot < leader.marks.getAgedSlotCount(); slot++) {
-            Mark mark = leader.marks.getElement(slot);
-            sum += mark == null ? 0 : mark.prefetchFields();
+        for (int index = 0; index < leader.marks.getAgedCount(); index++) {
+            sum += leader.marks.getElement(index).prefetchFields();
         }
         services.prefetchSum += sum;
         leader.marks.sweepElements(this::removeIfFinished);

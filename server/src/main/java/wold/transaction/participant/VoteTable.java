@@ -17,27 +17,15 @@ public final class VoteTable {
     static @Nullable Vote findVote(ShardLeader leader, Position attempt) {
         SweepList<Mark> marks = leader.marks;
         for (boolean found = marks.seekKey(hashAttempt(attempt)); found; found = marks.seekOlderKey()) {
-            if (marks.getKeyElement() instanceof Vote vote && isVoteOf(vote, attempt)) {
+            if (marks.getKeyElement() instanceof Vote vote
+                    && vote.attemptIndex == attempt.index()
+                    && vote.attemptShard == attempt.shard()
+                    && vote.attemptTerm == attempt.term()
+                    && !vote.dropped) {
                 return vote;
             }
         }
         return null;
-    }
-
-    /** {@code expectedId} only speeds the lookup up: the result can have another id. */
-    static @Nullable Vote findVote(ShardLeader leader, Position attempt, @Nullable Position expectedId) {
-        return expectedId != null
-                        && leader.marks.findElement(expectedId.index()) instanceof Vote vote
-                        && isVoteOf(vote, attempt)
-                ? vote
-                : findVote(leader, attempt);
-    }
-
-    private static boolean isVoteOf(Vote vote, Position attempt) {
-        return vote.attemptIndex == attempt.index()
-                && vote.attemptShard == attempt.shard()
-                && vote.attemptTerm == attempt.term()
-                && !vote.dropped;
     }
 
     /** The newest mark of {@code leader} must be its vote for {@code attempt}. */

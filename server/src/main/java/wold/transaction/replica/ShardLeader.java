@@ -19,6 +19,7 @@ import wold.transaction.coordinator.Attempt;
 import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
+import wold.transaction.participant.Vote;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
@@ -44,7 +45,7 @@ public final class ShardLeader extends LeaderLog {
     /** The votes that are not yet dropped, and the votes and plain writes whose items the store lacks. */
     public final SweepList<Mark> marks = new SweepList<>();
 
-    /** The votes that are not yet reported as durable are among this many last slots of {@link #marks}. */
+    /** The votes that are not yet reported as durable are among this many last elements of {@link #marks}. */
     public int tentativeMarkCount;
     /** A lower bound of their log indexes. */
     public long firstTentativeIndex = Long.MAX_VALUE;
@@ -128,12 +129,12 @@ public final class ShardLeader extends LeaderLog {
     }
 
     public void addAttempt(Attempt attempt) {
-        attempts.addElement(attempt.index, attempt);
+        attempts.addElement(attempt);
         requestSweep();
     }
 
     public void addMark(Mark mark) {
-        marks.addElement(mark.index, mark);
+        marks.addElement(mark);
         tentativeMarkCount++;
         firstTentativeIndex = Math.min(firstTentativeIndex, mark.index);
         requestSweep();
@@ -169,7 +170,12 @@ public final class ShardLeader extends LeaderLog {
     }
 
     public boolean hasPendingVoteBefore(long logIndex) {
-        return marks.streamElements().anyMatch(mark -> mark.isPending() && mark.index < logIndex);
+        for (int index = 0; index < marks.getElementCount(); index++) {
+            if (marks.getElement(index) instanceof Vote vote && vote.isPending() && vote.index < logIndex) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public void addFence(int coordinatorShard, long fenceTerm) {

@@ -1,45 +1,37 @@
 package wold.transaction.support;
 
-import java.util.function.IntUnaryOperator;
+import java.util.Arrays;
 import org.agrona.BitUtil;
 
 /**
- * A multimap from the hash of a key to an element's sequence number in a {@link SweepList} and a value. Keys lie in a ring
- * in the order of their addition, and each chain leads to older keys. So advancing the ring's head removes keys from their
- * chains without an access to either. The lookup of an absent key nearly always reads one word. The caller compares keys.
+ * A multimap from the hash of a key to an element's index in a {@link SweepList} and a value. It holds no references, so
+ * the garbage collector never visits it, and it is rebuilt after a sweep, so no removal costs a cache miss. The lookup
+ * of an absent key nearly always reads one word. The caller compares keys.
  *
  * <p>The {@code seek} methods select the <i>current key</i>, which stays valid until the next addition or sweep.
  */
 public abstract class KeyIndex {
-    static final int MIN_CAPACITY = 8;
-    /** A ring is renumbered before its sequence numbers can overflow. */
-    static final int MAX_SEQUENCE = 1 << 30;
-
-    // The fields of a key in keys.
+    private static final int MIN_CAPACITY = 8;
+    // The fields of a key in keys. An offset of 0 denotes no key.
     private static final int HASH = 0;
-    private static final int OLDER_KEY = 1;
-    private static final int ELEMENT = 2;
+    private static final int NEXT_OFFSET = 1;
+    private static final int ELEMENT_INDEX = 2;
     private static final int VALUE_HIGH = 3;
     private static final int VALUE_LOW = 4;
     private static final int KEY_INTS = 5;
 
-    /** The high half is a Bloom filter of the chain's hashes, and the low half is the sequence number of its newest key. */
+    /** The high half is a Bloom filter of the chain's hashes, and the low half is the offset of its newest key. */
     private long[] buckets = new long[MIN_CAPACITY];
-
+    /** In the order of their addition, from offset {@code KEY_INTS} on. */
     private int[] keys = new int[MIN_CAPACITY * KEY_INTS];
-    private int keyMask = MIN_CAPACITY - 1;
-    private int firstKey = 1;
-    private int endKey = 1;
-    /** The offset of the key that precedes the current one in its chain, or -1. */
+
+    private int keyCount;
     private int previousOffset;
-
     private int currentOffset;
-
-    abstract boolean containsSequence(int elementSequence);
 
     /** Selects the newest key with {@code hash}, and returns whether there is one. */
     public final boolean seekKey(int hash) {
-        return mayContainKey(hash) && searchChain(hash, -1, (int) getBucket(hash));
+        return mayContainKey(hash) && searchChain(hash, 0, (int) getBucket(hash));
     }
 
     public final boolean mayContainKey(int hash) {
@@ -48,129 +40,130 @@ public abstract class KeyIndex {
 
     /** Selects the next older key with the current key's hash, and returns whether there is one. */
     public final boolean seekOlderKey() {
-        return searchChain(keys[currentOffset + HASH], currentOffset, keys[currentOffset + OLDER_KEY]);
+        return searchChain(keys[currentOffset + HASH], currentOffset, keys[currentOffset + NEXT_OFFSET]);
     }
 
     /** Like {@link #seekOlderKey}, and lets later lookups skip the current key. They may still find it. */
     public final boolean skipObsoleteKey() {
         int hash = keys[currentOffset + HASH];
-        int olderKey = keys[currentOffset + OLDER_KEY];
-        if (previousOffset < 0) {
-            buckets[hash & keyMask] = (getBucket(hash) & (-1L << Integer.SIZE)) | olderKey;
+        int nextOffset = keys[currentOffset + NEXT_OFFSET];
+        if (previousOffset == 0) {
+            buckets[hash & (buckets.length - 1)] += nextOffset - currentOffset;
         } else {
-            keys[previousOffset + OLDER_KEY] = olderKey;
+            keys[previousOffset + NEXT_OFFSET] = nextOffset;
         }
-        return searchChain(hash, previousOffset, olderKey);
+        return searchChain(hash, previousOffset, nextOffset);
     }
 
-    /** Includes the keys of removed elements that follow a present one. */
-    public final int getKeySlotCount() {
-        return endKey - firstKey;
+    public final int getKeyCount() {
+        return keyCount;
     }
 
-    /** Selects a key by the order of addition, only to read its element and value. Returns false if it was removed. */
-    public final boolean seekKeyAt(int slot) {
-        currentOffset = getOffset(firstKey + slot);
-        return containsSequence(getKeySequence());
+    /** Selects a key by the order of addition, only to read its element and value. */
+    public final void seekKeyAt(int keyIndex) {
+        currentOffset = (keyIndex + 1) * KEY_INTS;
     }
 
     public final long getKeyValue() {
-        return getValue(keys, currentOffset);
+        return (long) keys[currentOffset + VALUE_HIGH] << Integer.SIZE
+                | Integer.toUnsignedLong(keys[currentOffset + VALUE_LOW]);
     }
 
     /** Reads what {@link #appendKey} needs. */
-    final int prefetchKeyArrays() {
-        return keys.length + buckets.length;
+    final int prefetchLastKey() {
+        return keys[keyCount * KEY_INTS] + buckets.length;
     }
 
     public final long prefetchBucket(int hash) {
         return getBucket(hash);
     }
 
-    /** Returns the sequence number of the current key's element. */
-    final int getKeySequence() {
-        return keys[currentOffset + ELEMENT];
+    public final int prefetchNewestKey(int hash) {
+        int offset = (int) getBucket(hash);
+        return keys[offset + HASH] + keys[offset + VALUE_LOW];
     }
 
-    final boolean hasKeyCapacity() {
-        return getKeySlotCount() <= keyMask && endKey < MAX_SEQUENCE;
+    public final int getKeyElementIndex() {
+        return keys[currentOffset + ELEMENT_INDEX];
     }
 
-    final void appendKey(int hash, int elementSequence, long value) {
-        int offset = getOffset(endKey);
-        long bucket = getBucket(hash);
+    final void appendKey(int hash, int elementIndex, long value) {
+        int offset = ++keyCount * KEY_INTS;
+        if (offset == keys.length) {
+            keys = Arrays.copyOf(keys, 2 * offset);
+        }
         keys[offset + HASH] = hash;
-        keys[offset + OLDER_KEY] = (int) bucket;
-        keys[offset + ELEMENT] = elementSequence;
+        keys[offset + ELEMENT_INDEX] = elementIndex;
         keys[offset + VALUE_HIGH] = (int) (value >>> Integer.SIZE);
         keys[offset + VALUE_LOW] = (int) value;
-        // Clears the filter of an empty chain. That holds for every second key, so a branch would be mispredicted.
-        long filterMask = (long) ((firstKey - 1 - (int) bucket) >> 31) << Integer.SIZE;
-        buckets[hash & keyMask] = (bucket & filterMask) | getFilterBits(hash) | endKey++;
+        if (keyCount > buckets.length) {
+            rebuildBuckets(2 * buckets.length);
+        } else {
+            linkKey(offset, hash);
+        }
     }
 
-    final void removeKeysBefore(int elementSequence) {
-        for (int high = endKey; firstKey < high; ) {
-            int middle = (firstKey + high) >>> 1;
-            if (keys[getOffset(middle) + ELEMENT] < elementSequence) {
-                firstKey = middle + 1;
-            } else {
-                high = middle;
+    /**
+     * Follows the removal of {@code removedCount} elements.
+     *
+     * @param newIndexes for a prefix of the list that includes them, each element's new index, or -1 if it was removed
+     */
+    final void compactKeys(int[] newIndexes, int removedCount) {
+        int capacity = BitUtil.findNextPositivePowerOfTwo(Math.max(MIN_CAPACITY, keyCount + 1));
+        int endOffset = (keyCount + 1) * KEY_INTS;
+        int targetOffset = KEY_INTS;
+        int offset = KEY_INTS;
+        for (; offset < endOffset && keys[offset + ELEMENT_INDEX] < newIndexes.length; offset += KEY_INTS) {
+            int newIndex = newIndexes[keys[offset + ELEMENT_INDEX]];
+            if (newIndex >= 0) {
+                keys[offset + ELEMENT_INDEX] = newIndex;
+                System.arraycopy(keys, offset, keys, targetOffset, KEY_INTS);
+                targetOffset += KEY_INTS;
             }
         }
-    }
-
-    /** {@code renumber} returns an element's new sequence number, or -1 if it was removed. */
-    final void rebuildKeys(IntUnaryOperator renumber) {
-        int[] oldKeys = keys;
-        int oldMask = keyMask;
-        int oldFirstKey = firstKey;
-        int oldEndKey = endKey;
-        int keptCount = 0;
-        for (int key = firstKey; key < endKey; key++) {
-            int offset = getOffset(key) + ELEMENT;
-            keys[offset] = renumber.applyAsInt(keys[offset]);
-            keptCount += keys[offset] < 0 ? 0 : 1;
+        System.arraycopy(keys, offset, keys, targetOffset, endOffset - offset);
+        keyCount -= (offset - targetOffset) / KEY_INTS;
+        for (; targetOffset <= keyCount * KEY_INTS; targetOffset += KEY_INTS) {
+            keys[targetOffset + ELEMENT_INDEX] -= removedCount;
         }
-        keyMask = computeCapacity(keptCount) - 1;
-        keys = new int[(keyMask + 1) * KEY_INTS];
-        buckets = new long[keyMask + 1];
-        firstKey = 1;
-        endKey = 1;
-        for (int key = oldFirstKey; key < oldEndKey; key++) {
-            int offset = (key & oldMask) * KEY_INTS;
-            if (oldKeys[offset + ELEMENT] >= 0) {
-                appendKey(oldKeys[offset + HASH], oldKeys[offset + ELEMENT], getValue(oldKeys, offset));
-            }
+        // The arrays keep room for as many keys as before the sweep, unless the shard has become idle.
+        capacity = keyCount == 0 ? MIN_CAPACITY : capacity;
+        if (keys.length > 2 * capacity * KEY_INTS) {
+            keys = Arrays.copyOf(keys, 2 * capacity * KEY_INTS);
         }
-    }
-
-    static int computeCapacity(int count) {
-        return BitUtil.findNextPositivePowerOfTwo(Math.max(MIN_CAPACITY, count + count / 2));
-    }
-
-    private int getOffset(int key) {
-        return (key & keyMask) * KEY_INTS;
+        rebuildBuckets(Math.min(buckets.length, capacity));
     }
 
     private long getBucket(int hash) {
-        return buckets[hash & keyMask];
+        return buckets[hash & (buckets.length - 1)];
     }
 
-    private boolean searchChain(int hash, int precedingOffset, int newestKey) {
+    private boolean searchChain(int hash, int precedingOffset, int firstOffset) {
         previousOffset = precedingOffset;
-        for (int key = newestKey; key >= firstKey; key = keys[currentOffset + OLDER_KEY]) {
-            currentOffset = getOffset(key);
-            if (keys[currentOffset + HASH] == hash && containsSequence(getKeySequence())) {
-                return true;
-            }
+        currentOffset = firstOffset;
+        while (currentOffset != 0 && keys[currentOffset + HASH] != hash) {
             previousOffset = currentOffset;
+            currentOffset = keys[currentOffset + NEXT_OFFSET];
         }
-        return false;
+        return currentOffset != 0;
     }
 
-    private static long getValue(int[] keys, int offset) {
-        return (long) keys[offset + VALUE_HIGH] << Integer.SIZE | Integer.toUnsignedLong(keys[offset + VALUE_LOW]);
+    private void rebuildBuckets(int bucketCount) {
+        if (bucketCount == buckets.length) {
+            Arrays.fill(buckets, 0);
+        } else {
+            buckets = new long[bucketCount];
+        }
+        for (int offset = KEY_INTS; offset <= keyCount * KEY_INTS; offset += KEY_INTS) {
+            linkKey(offset, keys[offset + HASH]);
+        }
+    }
+
+    private void linkKey(int offset, int hash) {
+        int bucketIndex = hash & (buckets.length - 1);
+        long bucket = buckets[bucketIndex];
+        keys[offset + NEXT_OFFSET] = (int) bucket;
+        buckets[bucketIndex] = (bucket & (-1L << Integer.SIZE)) | getFilterBits(hash) | offset;
     }
 
     /** The top ten bits of {@code hash} select two bits of a word's high half. */
