@@ -17,4 +17,8 @@ public record LoopContext(
         Clock clock,
         RandomGenerator random,
         Executor executor,
-        FaultInjector faults) {}
+        FaultInjector faults) {
+    public void reachFaultPoint(String faultPoint) {
+        faults.reachFaultPoint(faultPoint);
+    }
+}

@@ -1,16 +1,19 @@
 package wold.transaction;
 
 import java.util.Arrays;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.Message;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.BatchClock;
 
 /** Messages for serving leaders, handled a few dozen at a time so that {@link MessagePrefetcher} can read ahead. */
 final class MessageBatch {
     static final int CAPACITY = 96;
 
-    private final LoopServices services;
+    private final TimerWheel timers;
+    private final BatchClock markClock;
     private final LeaderRoles roles;
+    private final MessagePrefetcher prefetcher;
     private ShardLeader[] leaders = new ShardLeader[CAPACITY];
     private Message.LeaderMessage[] messages = new Message.LeaderMessage[CAPACITY];
     private final int[] senderIds = new int[CAPACITY];
@@ -22,9 +25,20 @@ final class MessageBatch {
         void handleMessage(int senderId, int shard, Message.LeaderMessage message);
     }
 
-    MessageBatch(LoopServices services, LeaderRoles roles, Fallback fallback) {
-        this.services = services;
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    MessageBatch(
+            TimerWheel timers,
+            BatchClock markClock,
+            LeaderRoles roles,
+            MessagePrefetcher prefetcher,
+            Fallback fallback) {
+        this.timers = timers;
+        this.markClock = markClock;
         this.roles = roles;
+        this.prefetcher = prefetcher;
         this.fallback = fallback;
     }
 
@@ -54,17 +68,17 @@ final class MessageBatch {
         if (count == 0) {
             return;
         }
-        services.prefetchSum += roles.getPrefetcher().prefetchState(leaders, messages, count);
-        services.markClock.beginBatch();
+        prefetchSum += prefetcher.prefetchState(leaders, messages, count);
+        markClock.beginBatch();
         for (int index = 0; index < count; index++) {
             ShardLeader leader = leaders[index];
             if (leader.isServing()) {
-                roles.handleMessage(leader, senderIds[index], messages[index], services.timers.getNowMillis());
+                roles.handleMessage(leader, senderIds[index], messages[index], timers.getNowMillis());
             } else {
                 fallback.handleMessage(senderIds[index], leader.shard, messages[index]);
             }
         }
-        services.markClock.endBatch();
+        markClock.endBatch();
         Arrays.fill(leaders, 0, count, null);
         Arrays.fill(messages, 0, count, null);
         count = 0;

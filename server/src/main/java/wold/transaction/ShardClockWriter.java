@@ -1,9 +1,12 @@
 package wold.transaction;
 
+import java.util.function.Supplier;
+import wold.ledger.LedgerPagePool;
+import wold.routing.Router;
 import wold.time.ClusterClock;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * Logs a shard's clock and its offset from cluster time during one term. A later leader so learns a cluster time that
@@ -15,27 +18,35 @@ final class ShardClockWriter {
 
     private static final int MAX_OFFSET_ERROR_MILLIS = 1_000;
 
-    private final LoopServices services;
+    private final ClusterClock clusterClock;
+    private final LedgerPagePool ledgerPages;
+    private final Supplier<TransactionSettings> settings;
     private final ShardLeader leader;
     private final boolean isMetadataGroup;
     private final long entryIntervalMillis;
     private long loggedOffsetMillis;
     private long clockEntryIndex;
 
-    ShardClockWriter(LoopServices services, ShardLeader leader) {
-        this.services = services;
+    ShardClockWriter(
+            Router router,
+            ClusterClock clusterClock,
+            LedgerPagePool ledgerPages,
+            Supplier<TransactionSettings> settings,
+            ShardLeader leader) {
+        this.clusterClock = clusterClock;
+        this.ledgerPages = ledgerPages;
+        this.settings = settings;
         this.leader = leader;
-        isMetadataGroup = leader.shard == services.router.getRanges().getMetadataShard();
-        entryIntervalMillis = services.settings.tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION;
+        isMetadataGroup = leader.shard == router.getRanges().getMetadataShard();
+        entryIntervalMillis = settings.get().tokenRetentionMillis() / CLOCK_ENTRIES_PER_RETENTION;
         loggedOffsetMillis = leader.ledger.getClockOffsetMillis();
     }
 
     /** Must precede the leader's first request. */
     void restoreClusterTime() {
         long clusterMillis = leader.getClockMillis() + loggedOffsetMillis;
-        boolean isRestart =
-                isMetadataGroup && !services.clusterClock.isSynchronized() && leader.ledger.getClockMillis() > 0;
-        services.clusterClock.advanceTo(clusterMillis, isMetadataGroup && !isRestart);
+        boolean isRestart = isMetadataGroup && !clusterClock.isSynchronized() && leader.ledger.getClockMillis() > 0;
+        clusterClock.advanceTo(clusterMillis, isMetadataGroup && !isRestart);
         if (isRestart) {
             skipUnloggedTime();
         }
@@ -46,11 +57,10 @@ final class ShardClockWriter {
      * it, so that the next restart skips further.
      */
     private void skipUnloggedTime() {
-        loggedOffsetMillis =
-                services.clusterClock.getMillis() - leader.getClockMillis() + ClusterClock.RESTART_SKIP_MILLIS;
+        loggedOffsetMillis = clusterClock.getMillis() - leader.getClockMillis() + ClusterClock.RESTART_SKIP_MILLIS;
         leader.awaitCommit(
                 leader.appendCommand(new Command.SetClockOffset(loggedOffsetMillis), true),
-                () -> services.clusterClock.advanceTo(leader.getClockMillis() + loggedOffsetMillis, true));
+                () -> clusterClock.advanceTo(leader.getClockMillis() + loggedOffsetMillis, true));
     }
 
     void appendDueEntries() {
@@ -58,7 +68,7 @@ final class ShardClockWriter {
             return;
         }
         leader.dateLimit.appendAwaitedLimit();
-        long clusterMillis = services.clusterClock.getMillis();
+        long clusterMillis = clusterClock.getMillis();
         long clockMillis = leader.getClockMillis();
         if (clusterMillis - clockMillis > loggedOffsetMillis + MAX_OFFSET_ERROR_MILLIS) {
             loggedOffsetMillis = clusterMillis - clockMillis;
@@ -77,7 +87,7 @@ final class ShardClockWriter {
 
     /** A failover loses the time since the last entry, and a full ledger admits no writes that would log it. */
     private long getEntryIntervalMillis() {
-        long ledgerBytes = services.ledgerPages.getNodeUsedBytes() + services.ledgerPages.getSpilledBytes();
-        return ledgerBytes > services.settings.maxLedgerBytes() ? 0 : entryIntervalMillis;
+        long ledgerBytes = ledgerPages.getNodeUsedBytes() + ledgerPages.getSpilledBytes();
+        return ledgerBytes > settings.get().maxLedgerBytes() ? 0 : entryIntervalMillis;
     }
 }

@@ -2,24 +2,35 @@ package wold.transaction;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
+import wold.ledger.LedgerPagePool;
 import wold.ledger.TokenLedger;
 import wold.raft.Replica;
 import wold.raft.StateMachine;
+import wold.routing.Router;
 import wold.runtime.Generations;
+import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.runtime.ShardStore;
+import wold.time.ClusterClock;
+import wold.time.TimerWheel;
 import wold.time.TimestampClock;
 import wold.transaction.backup.SnapshotHost;
+import wold.transaction.loop.Admission;
 import wold.transaction.loop.CommitWatches;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.MessageSender;
+import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.replica.CommitListener;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
+import wold.transaction.support.RequestMemory;
+import wold.transaction.support.TransactionSettings;
 
 /** The state machine of one replica: applies commands, and passes messages to the leader's roles while it serves. */
 final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
@@ -27,7 +38,17 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
 
     private record HeldMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {}
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final TimerWheel timers;
+    private final ClusterClock clusterClock;
+    private final Admission admission;
+    private final Watermarks watermarks;
+    private final RequestMemory memory;
+    private final CommitWatches watches;
+    private final ByteWriter scratch;
+    private final MessageSender sender;
+    private final Supplier<TransactionSettings> settings;
     private final LeaderRoles roles;
     private final Replica replica;
     private final ShardState state;
@@ -43,20 +64,41 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     private boolean closed;
 
     ShardReplica(
-            LoopServices services,
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            ClusterClock clusterClock,
+            LedgerPagePool ledgerPages,
+            Admission admission,
+            Watermarks watermarks,
+            RequestMemory memory,
+            CommitWatches watches,
+            ByteWriter scratch,
+            MessageSender sender,
+            Supplier<TransactionSettings> settings,
             LeaderRoles roles,
             Replica replica,
             ShardStore store,
             @Nullable CommitListener listener,
             Runnable onClosed) {
-        this.services = services;
+        this.context = context;
+        this.router = router;
+        this.timers = timers;
+        this.clusterClock = clusterClock;
+        this.admission = admission;
+        this.watermarks = watermarks;
+        this.memory = memory;
+        this.watches = watches;
+        this.scratch = scratch;
+        this.sender = sender;
+        this.settings = settings;
         this.roles = roles;
         this.replica = replica;
         this.onClosed = onClosed;
         state = new ShardState(
                 replica.getShard(),
                 store,
-                new TokenLedger(services.ledgerPages, store, services.settings.tokenRetentionMillis()),
+                new TokenLedger(ledgerPages, store, settings.get().tokenRetentionMillis()),
                 listener);
     }
 
@@ -86,12 +128,12 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         if (isObsolete() || lastTimestamp == TimestampClock.NO_TIMESTAMP) {
             return 0;
         }
-        long nowTimestamp = services.clusterClock.getTimestampClock().getTimestamp(nowNanos);
+        long nowTimestamp = clusterClock.getTimestampClock().getTimestamp(nowNanos);
         return TimestampClock.getElapsedMillis(state.computeResolvedTimestamp(), Math.max(lastTimestamp, nowTimestamp));
     }
 
     void addWatch(int gatewayId, Message.Watch watch) {
-        firstWatch = services.watches.addWatch(replica, firstWatch, gatewayId, watch);
+        firstWatch = watches.addWatch(replica, firstWatch, gatewayId, watch);
     }
 
     void handleMessage(int senderId, Message.LeaderMessage message, long arrivalMillis) {
@@ -100,16 +142,16 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
             return;
         }
         boolean electing = replica.getLeaderId() == PeerStatus.NO_NODE
-                || replica.getLeaderId() == services.context.nodeId()
-                || services.router.isLeaderless(replica.getShard());
+                || replica.getLeaderId() == context.nodeId()
+                || router.isLeaderless(replica.getShard());
         // The hold ends before the sender's resend, so that a plain write can be told that it was not appended.
         if (electing
                 && !closed
-                && services.timers.getNowMillis() - arrivalMillis < services.settings.resendMillis() * 3L / 4
-                && services.admission.checkWriteMemory(PayloadSizes.getMessageBytes(message)) == null) {
+                && timers.getNowMillis() - arrivalMillis < settings.get().resendMillis() * 3L / 4
+                && admission.checkWriteMemory(PayloadSizes.getMessageBytes(message)) == null) {
             holdMessage(new HeldMessage(senderId, message, arrivalMillis));
         } else {
-            services.sender.redirectMessage(
+            sender.redirectMessage(
                     senderId, replica.getShard(), message, electing ? PeerStatus.NO_NODE : replica.getLeaderId());
         }
     }
@@ -121,7 +163,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
 
     @Override
     public void saveState() {
-        state.saveState(services.scratch);
+        state.saveState(scratch);
     }
 
     @Override
@@ -136,7 +178,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     @Override
     public void onProgress() {
         if (firstWatch != null) {
-            firstWatch = services.watches.reportCommitted(replica, firstWatch);
+            firstWatch = watches.reportCommitted(replica, firstWatch);
         }
         if (leader != null) {
             roles.onProgress(leader);
@@ -153,7 +195,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         state.endBatch();
         if (leader != null) {
             long appliedIndex = replica.getAppliedIndex();
-            services.watermarks.advanceIndexes(
+            watermarks.advanceIndexes(
                     leader.shard,
                     qualifyWatermark(state.advanceDecidedIndex(appliedIndex)),
                     qualifyWatermark(state.advanceResolvedIndex(appliedIndex)));
@@ -191,10 +233,10 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
 
     private void holdMessage(HeldMessage held) {
         heldMessages.add(held);
-        services.memory.reserveWrite(PayloadSizes.getMessageBytes(held.message));
+        memory.reserveWrite(PayloadSizes.getMessageBytes(held.message));
         if (!holdCheckScheduled) {
             holdCheckScheduled = true;
-            services.timers.scheduleTask(HOLD_CHECK_MILLIS, () -> {
+            timers.scheduleTask(HOLD_CHECK_MILLIS, () -> {
                 holdCheckScheduled = false;
                 releaseHeldMessages();
             });
@@ -204,7 +246,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     private void releaseHeldMessages() {
         List<HeldMessage> messages = heldMessages;
         heldMessages = new ArrayList<>();
-        messages.forEach(held -> services.memory.releaseWrite(PayloadSizes.getMessageBytes(held.message)));
+        messages.forEach(held -> memory.releaseWrite(PayloadSizes.getMessageBytes(held.message)));
         messages.forEach(held -> handleMessage(held.senderId, held.message, held.arrivalMillis));
     }
 }

@@ -1,9 +1,10 @@
 package wold.transaction;
 
+import wold.time.TimerWheel;
 import wold.transaction.coordinator.Coordinator;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.Participant;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.RequestMemory;
 
 /**
  * Sweeps the marks and attempts of each leader that has any.
@@ -12,22 +13,24 @@ final class ShardSweeper {
     /** Two sweep intervals are long enough for a transaction's last entries to be committed and applied. */
     static final int SWEEP_MILLIS = 100;
 
-    private final LoopServices services;
+    private final TimerWheel timers;
+    private final RequestMemory memory;
     private final Participant participant;
     private final Coordinator coordinator;
 
-    ShardSweeper(LoopServices services, Participant participant, Coordinator coordinator) {
-        this.services = services;
+    ShardSweeper(TimerWheel timers, RequestMemory memory, Participant participant, Coordinator coordinator) {
+        this.timers = timers;
+        this.memory = memory;
         this.participant = participant;
         this.coordinator = coordinator;
     }
 
     void scheduleSweep(ShardLeader leader, int delayMillis) {
-        services.timers.scheduleTask(delayMillis, () -> sweepShard(leader));
+        timers.scheduleTask(delayMillis, () -> sweepShard(leader));
     }
 
     private void sweepShard(ShardLeader leader) {
-        if (services.memory.isLargeWriteBudgetScarce()) {
+        if (memory.isLargeWriteBudgetScarce()) {
             // Large marks are few, so visiting each one repeatedly costs little, and releases its memory earlier.
             leader.marks.markAllAged();
         }

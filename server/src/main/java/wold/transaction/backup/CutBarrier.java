@@ -3,10 +3,13 @@ package wold.transaction.backup;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wold.transaction.loop.LoopServices;
+import wold.routing.Router;
+import wold.time.TimerWheel;
+import wold.transaction.loop.Admission;
 import wold.transaction.protocol.SnapshotState;
 import wold.transaction.protocol.SnapshotState.Phase;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.RequestMemory;
 
 /**
  * Gives a snapshot one instant, although the shards cut their logs at different times: the commit of OPEN in {@link
@@ -26,7 +29,10 @@ public final class CutBarrier {
         }
     }
 
-    private final LoopServices services;
+    private final Router router;
+    private final TimerWheel timers;
+    private final Admission admission;
+    private final RequestMemory memory;
     private final SnapshotTransport transport;
 
     /** The writes that arrived after the running query was sent, so that its answer may be too old for them. */
@@ -34,8 +40,12 @@ public final class CutBarrier {
 
     private boolean isQueryRunning;
 
-    CutBarrier(LoopServices services, SnapshotTransport transport) {
-        this.services = services;
+    CutBarrier(
+            Router router, TimerWheel timers, Admission admission, RequestMemory memory, SnapshotTransport transport) {
+        this.router = router;
+        this.timers = timers;
+        this.admission = admission;
+        this.memory = memory;
         this.transport = transport;
     }
 
@@ -45,8 +55,8 @@ public final class CutBarrier {
 
     /** Without memory it drops the request, which the sender handles like a lost message. */
     public void holdWrite(ShardLeader leader, int byteCount, Runnable resumeWrite) {
-        if (services.admission.checkWriteMemory(byteCount) == null) {
-            services.memory.reserveWrite(byteCount);
+        if (admission.checkWriteMemory(byteCount) == null) {
+            memory.reserveWrite(byteCount);
             waitingWrites.add(new HeldWrite(leader, leader.snapshot.getState().epoch(), byteCount, resumeWrite));
             startQuery();
         }
@@ -63,7 +73,7 @@ public final class CutBarrier {
             return;
         }
         isQueryRunning = true;
-        new ShardRound(services, transport, new SnapshotRequest.Describe(), _ -> true, states -> {
+        new ShardRound(router, timers, transport, new SnapshotRequest.Describe(), _ -> true, states -> {
                     for (HeldWrite write : writes) {
                         if (write.needsAnswer()) {
                             applyAnswer(
@@ -90,7 +100,7 @@ public final class CutBarrier {
     }
 
     private void releaseWrite(HeldWrite write) {
-        services.memory.releaseWrite(write.byteCount());
+        memory.releaseWrite(write.byteCount());
         write.resumeWrite().run();
     }
 }

@@ -6,8 +6,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import wold.routing.Router;
 import wold.runtime.PeerStatus;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.SnapshotState;
 
 /** Repeats one request at the leader of each shard in a range, until every answer is final or one shard times out. */
@@ -18,7 +19,8 @@ final class ShardRound {
     /** Long enough for a failover and the recovery of the attempts that it interrupted. */
     private static final int SHARD_TIMEOUT_MILLIS = 4_000;
 
-    private final LoopServices services;
+    private final Router router;
+    private final TimerWheel timers;
     private final SnapshotTransport transport;
     private final SnapshotRequest.LeaderRequest request;
     private final Predicate<SnapshotState> isFinal;
@@ -31,12 +33,14 @@ final class ShardRound {
 
     /** {@code callback} gets every shard's final state, in shard order, or nothing after a timeout. */
     ShardRound(
-            LoopServices services,
+            Router router,
+            TimerWheel timers,
             SnapshotTransport transport,
             SnapshotRequest.LeaderRequest request,
             Predicate<SnapshotState> isFinal,
             Consumer<Optional<List<SnapshotState>>> callback) {
-        this.services = services;
+        this.router = router;
+        this.timers = timers;
         this.transport = transport;
         this.request = request;
         this.isFinal = isFinal;
@@ -55,8 +59,7 @@ final class ShardRound {
         while (nextOrdinal < endOrdinal && runningCount < MAX_CONCURRENT_SHARDS) {
             runningCount++;
             sendRequest(
-                    services.router.getRanges().getShardOfOrdinal(nextOrdinal++),
-                    services.timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
+                    router.getRanges().getShardOfOrdinal(nextOrdinal++), timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
         }
         if (runningCount == 0) {
             callback.accept(timedOut ? Optional.empty() : Optional.of(List.copyOf(states.values())));
@@ -64,13 +67,13 @@ final class ShardRound {
     }
 
     private void sendRequest(int shard, long deadlineMillis) {
-        int nodeId = services.router.getTarget(shard);
+        int nodeId = router.getTarget(shard);
         transport.sendRequest(nodeId, shard, request, SHARD_TIMEOUT_MILLIS / 4, result -> {
             updateRoute(shard, nodeId, result);
             if (result instanceof SnapshotResult.ShardStatus(SnapshotState state) && isFinal.test(state)) {
                 states.put(shard, state);
-            } else if (services.timers.getNowMillis() < deadlineMillis) {
-                services.timers.scheduleTask(RETRY_DELAY_MILLIS, () -> sendRequest(shard, deadlineMillis));
+            } else if (timers.getNowMillis() < deadlineMillis) {
+                timers.scheduleTask(RETRY_DELAY_MILLIS, () -> sendRequest(shard, deadlineMillis));
                 return;
             } else {
                 timedOut = true;
@@ -82,11 +85,11 @@ final class ShardRound {
 
     private void updateRoute(int shard, int nodeId, SnapshotResult result) {
         if (result instanceof SnapshotResult.ShardStatus) {
-            services.router.recordLeader(shard, nodeId);
+            router.recordLeader(shard, nodeId);
         } else if (result instanceof SnapshotResult.NotLeader(int leaderId) && leaderId != nodeId) {
-            services.router.recordRedirect(shard, nodeId, leaderId);
+            router.recordRedirect(shard, nodeId, leaderId);
         } else if (result == SnapshotResult.Failure.UNAVAILABLE && nodeId != PeerStatus.NO_NODE) {
-            services.router.recordTimeout(shard, nodeId);
+            router.recordTimeout(shard, nodeId);
         }
     }
 }

@@ -7,14 +7,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import wold.item.Digest;
 import wold.item.ShardRanges;
+import wold.routing.Router;
 import wold.runtime.KeyRange;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
 import wold.transaction.backup.SnapshotResult.Failure;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.SnapshotState;
 import wold.transaction.protocol.SnapshotState.Phase;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * Consistent snapshots of all data shards, as one loop of any node sees them. It keeps no state between calls, so each
@@ -26,21 +30,32 @@ public final class SnapshotClient {
 
     private record Step(SnapshotState target, int firstOrdinal, int shardCount) {}
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final TimerWheel timers;
+    private final Supplier<TransactionSettings> settings;
     private final SnapshotTransport transport;
 
-    SnapshotClient(LoopServices services, SnapshotTransport transport) {
-        this.services = services;
+    SnapshotClient(
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            Supplier<TransactionSettings> settings,
+            SnapshotTransport transport) {
+        this.context = context;
+        this.router = router;
+        this.timers = timers;
+        this.settings = settings;
         this.transport = transport;
     }
 
     public int getShardCount() {
-        return services.router.getRanges().getDataShardCount();
+        return router.getRanges().getDataShardCount();
     }
 
     /** Returns the keys of a table in the data shard with {@code ordinal}. */
     public KeyRange createKeyRange(int tableId, int ordinal) {
-        ShardRanges ranges = services.router.getRanges();
+        ShardRanges ranges = router.getRanges();
         return ranges.getRange(ranges.getShardOfOrdinal(ordinal)).createKeyRange(tableId);
     }
 
@@ -113,19 +128,20 @@ public final class SnapshotClient {
 
     /** Reads the first page of {@code range}, which lies in one table and shard. Answers Page or a Failure. */
     public void readPage(int epoch, long nonce, KeyRange range, int maxRows, Consumer<SnapshotResult> callback) {
-        int shard = services.router.getRanges().getShardOfKey(range.start());
+        int shard = router.getRanges().getShardOfKey(range.start());
         transport.sendRequest(
-                services.router.getSiteReplica(shard),
+                router.getSiteReplica(shard),
                 shard,
                 new SnapshotRequest.Read(epoch, nonce, range, maxRows),
-                services.settings.requestTimeoutMillis(),
+                settings.get().requestTimeoutMillis(),
                 result -> callback.accept(result instanceof SnapshotResult.NotLeader ? Failure.UNAVAILABLE : result));
     }
 
     /** Closes the snapshot on {@code shardCount} shards, which discard its before-images. Answers Released or a Failure. */
     public void releaseShards(Digest token, int firstOrdinal, int shardCount, Consumer<SnapshotResult> callback) {
         new ShardRound(
-                        services,
+                        router,
+                        timers,
                         transport,
                         new SnapshotRequest.Release(token),
                         _ -> true,
@@ -161,7 +177,7 @@ public final class SnapshotClient {
         } else if (steps.hasNext()) {
             Step step = steps.next();
             if (step.target().phase() == Phase.READABLE) {
-                services.reachFaultPoint("snapshot.afterAllShardsOpened");
+                context.reachFaultPoint("snapshot.afterAllShardsOpened");
             }
             createRound(
                             new SnapshotRequest.Advance(step.target()),
@@ -188,7 +204,8 @@ public final class SnapshotClient {
             Consumer<SnapshotResult> onFailure,
             Consumer<List<SnapshotState>> onStates) {
         return new ShardRound(
-                services,
+                router,
+                timers,
                 transport,
                 request,
                 isFinal,

@@ -2,16 +2,24 @@ package wold.transaction.backup;
 
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.item.HashRange;
 import wold.load.BackgroundQueue;
+import wold.load.LoadControl;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.NodeHooks;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
+import wold.transaction.support.RequestMemory;
+import wold.transaction.support.TransactionSettings;
 
 /** The snapshot protocol on one loop: it answers requests for the loop's replicas, and owns its gateway's client. */
 public final class SnapshotHost implements MessageHandler {
@@ -41,12 +49,22 @@ public final class SnapshotHost implements MessageHandler {
     private final BackgroundQueue backgroundQueue;
     private final IntFunction<@Nullable LocalReplica> findReplica;
 
-    public SnapshotHost(LoopServices services, Outbox outbox, IntFunction<@Nullable LocalReplica> findReplica) {
+    public SnapshotHost(
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            LoadControl loadControl,
+            Admission admission,
+            RequestMemory memory,
+            Supplier<TransactionSettings> settings,
+            NodeHooks hooks,
+            Outbox outbox,
+            IntFunction<@Nullable LocalReplica> findReplica) {
         this.findReplica = findReplica;
-        backgroundQueue = services.loadControl.getBackgroundQueue();
-        transport = new SnapshotTransport(services, outbox);
-        client = new SnapshotClient(services, transport);
-        cutBarrier = new CutBarrier(services, transport);
+        backgroundQueue = loadControl.getBackgroundQueue();
+        transport = new SnapshotTransport(context, router, timers, hooks, outbox);
+        client = new SnapshotClient(context, router, timers, settings, transport);
+        cutBarrier = new CutBarrier(router, timers, admission, memory, transport);
     }
 
     public SnapshotClient getClient() {

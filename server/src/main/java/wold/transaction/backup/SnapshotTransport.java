@@ -4,21 +4,30 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import wold.codec.ByteWriter;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
+import wold.transaction.loop.NodeHooks;
 
 /** One loop's snapshot requests and replies. Unlike other requests, these can address a follower, and are sent once. */
 final class SnapshotTransport {
     static final int REQUEST_TYPE = 78;
     static final int REPLY_TYPE = 79;
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final TimerWheel timers;
+    private final NodeHooks hooks;
     private final Outbox outbox;
     private final Map<Long, Consumer<SnapshotResult>> callbackByRequestId = new HashMap<>();
 
-    SnapshotTransport(LoopServices services, Outbox outbox) {
-        this.services = services;
+    SnapshotTransport(LoopContext context, Router router, TimerWheel timers, NodeHooks hooks, Outbox outbox) {
+        this.context = context;
+        this.router = router;
+        this.timers = timers;
+        this.hooks = hooks;
         this.outbox = outbox;
     }
 
@@ -26,16 +35,16 @@ final class SnapshotTransport {
     void sendRequest(
             int nodeId, int shard, SnapshotRequest request, int timeoutMillis, Consumer<SnapshotResult> callback) {
         // A reply meant for an earlier process of this node must match nothing.
-        long requestId = services.context.random().nextLong();
+        long requestId = context.random().nextLong();
         callbackByRequestId.put(requestId, callback);
         if (nodeId != PeerStatus.NO_NODE) {
             ByteWriter writer = outbox.beginMessage(nodeId, shard, REQUEST_TYPE);
-            writer.writeLong(requestId).writeVarint(services.context.loopIndex());
-            services.router.getRanges().getRange(shard).writeTo(writer);
+            writer.writeLong(requestId).writeVarint(context.loopIndex());
+            router.getRanges().getRange(shard).writeTo(writer);
             SnapshotCodec.writeRequest(writer, request);
             outbox.endMessage();
         }
-        services.timers.scheduleTask(
+        timers.scheduleTask(
                 nodeId == PeerStatus.NO_NODE ? 0 : timeoutMillis,
                 () -> completeRequest(requestId, SnapshotResult.Failure.UNAVAILABLE));
     }
@@ -52,7 +61,7 @@ final class SnapshotTransport {
             return;
         }
         if (result == SnapshotResult.Failure.WRONG_SHARD) {
-            services.refreshRanges.run();
+            hooks.refreshRanges.run();
             callback.accept(SnapshotResult.Failure.UNAVAILABLE);
         } else {
             callback.accept(result);

@@ -6,12 +6,18 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
 import wold.routing.Router;
+import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
+import wold.transaction.loop.MessageSender;
+import wold.transaction.loop.NodeHooks;
 import wold.transaction.loop.ResendPolicy;
+import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.PayloadSizes;
@@ -20,6 +26,7 @@ import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.support.ChainedTable;
+import wold.transaction.support.TransactionSettings;
 
 /** One loop's outstanding requests: sends each to its shard's leader, and again until it is answered or too late. */
 public final class RequestRouter {
@@ -95,7 +102,14 @@ public final class RequestRouter {
         }
     }
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final TimerWheel timers;
+    private final AdmissionPolicy policy;
+    private final Watermarks watermarks;
+    private final MessageSender sender;
+    private final Supplier<TransactionSettings> settings;
+    private final NodeHooks hooks;
+    private final LongSupplier clusterTime;
     private final Router router;
     private final LeaderContacts contacts;
     private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
@@ -113,12 +127,32 @@ public final class RequestRouter {
     private int noticeCount;
     private int previousNoticeCount;
 
-    public RequestRouter(LoopServices services) {
-        this.services = services;
-        router = services.router;
-        poller = new NoticePoller(this, services.watermarks, services.timers);
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    public RequestRouter(
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            AdmissionPolicy policy,
+            Watermarks watermarks,
+            MessageSender sender,
+            Supplier<TransactionSettings> settings,
+            NodeHooks hooks,
+            LongSupplier clusterTime) {
+        this.context = context;
+        this.timers = timers;
+        this.policy = policy;
+        this.watermarks = watermarks;
+        this.sender = sender;
+        this.settings = settings;
+        this.hooks = hooks;
+        this.clusterTime = clusterTime;
+        this.router = router;
+        poller = new NoticePoller(this, watermarks, timers);
         contacts = new LeaderContacts(router);
-        nextRequestId = services.context.random().nextLong();
+        nextRequestId = context.random().nextLong();
     }
 
     public int getRoundTripMillis() {
@@ -137,7 +171,7 @@ public final class RequestRouter {
     /** Starts a request on behalf of a caller with {@code mapVersion}. */
     public void startRequest(
             int shard, Request request, long mapVersion, BiConsumer<Result, @Nullable Position> callback) {
-        startRequest(shard, request, services.getClusterMillis(), () -> mapVersion, callback);
+        startRequest(shard, request, clusterTime.getAsLong(), () -> mapVersion, callback);
     }
 
     /** {@code arrivalMillis} is the cluster time from which a leader counts the request's age. */
@@ -149,20 +183,20 @@ public final class RequestRouter {
             BiConsumer<Result, @Nullable Position> callback) {
         Result refusal = findRefusal(shard, request);
         if (refusal != null) {
-            services.context.executor().execute(() -> callback.accept(refusal, null));
+            context.executor().execute(() -> callback.accept(refusal, null));
             return;
         }
         var pending = new PendingRequest(
                 nextRequestId++,
                 shard,
                 request,
-                services.timers.getNowMillis() + services.settings.requestTimeoutMillis(),
+                timers.getNowMillis() + settings.get().requestTimeoutMillis(),
                 arrivalMillis,
                 mapVersion,
                 callback);
         requestsById.addEntry(pending);
         transmitRequest(pending);
-        pending.timerId = services.timers.scheduleTask(FIRST_CHECK_MILLIS, pending);
+        pending.timerId = timers.scheduleTask(FIRST_CHECK_MILLIS, pending);
     }
 
     public void handleReply(int senderId, long requestId, Result result, @Nullable Position position) {
@@ -174,7 +208,7 @@ public final class RequestRouter {
             handleWrongShard(pending, refused);
             return;
         }
-        contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
+        contacts.recordAnswer(pending.shard, senderId, timers.getNowMillis());
         if (result instanceof Result.Refused refused
                 && refused.cause() == Result.Cause.OLD_MAP
                 && !(pending.request instanceof Request.Collect)) {
@@ -198,7 +232,7 @@ public final class RequestRouter {
 
     /** The next check resends the request. The owner has the record of any earlier transmission that applied. */
     private void handleWrongShard(PendingRequest pending, Result.Refused refusal) {
-        services.refreshRanges.run();
+        hooks.refreshRanges.run();
         if (RequestOwners.findOwner(router.getRanges(), Objects.requireNonNull(pending.request))
                 == RequestOwners.NO_OWNER) {
             completeRequest(pending, refusal, null);
@@ -237,7 +271,7 @@ public final class RequestRouter {
         if (pending.sendCount <= IMMEDIATE_REDIRECT_COUNT && router.getTarget(pending.shard) != senderId) {
             resendIfDue(pending);
         } else {
-            services.timers.scheduleTask(RETRY_DELAY_MILLIS, () -> resendIfDue(pending));
+            timers.scheduleTask(RETRY_DELAY_MILLIS, () -> resendIfDue(pending));
         }
     }
 
@@ -247,25 +281,24 @@ public final class RequestRouter {
         if (pending == null || pending.noticeResult != null || isUnsettled(notice.result())) {
             return;
         }
-        contacts.recordAnswer(pending.shard, senderId, services.timers.getNowMillis());
+        contacts.recordAnswer(pending.shard, senderId, timers.getNowMillis());
         pending.noticeResult = notice.result();
         pending.uncommittedPositions = new ArrayList<>();
         boolean isBusy = countNotice() >= MIN_NOTICES_PER_BUSY_TICK;
         List<Position> visiblePositions = new ArrayList<>(notice.positions().size());
         for (Position position : notice.positions()) {
             int replicaId = router.getSiteReplica(position.shard());
-            boolean isVisible = replicaId == services.context.nodeId() && !notice.confirmsTerm();
+            boolean isVisible = replicaId == context.nodeId() && !notice.confirmsTerm();
             if (isVisible) {
                 visiblePositions.add(position);
             }
             // An idle loop needs the answer to wake it.
             if (!isVisible || !isBusy) {
                 pending.uncommittedPositions.add(position);
-                services.sender.sendMessage(
+                sender.sendMessage(
                         replicaId,
                         position.shard(),
-                        new Message.Watch(
-                                notice.requestId(), services.context.loopIndex(), position, notice.confirmsTerm()));
+                        new Message.Watch(notice.requestId(), context.loopIndex(), position, notice.confirmsTerm()));
             }
         }
         if (!visiblePositions.isEmpty()) {
@@ -278,8 +311,7 @@ public final class RequestRouter {
     public void handleNoticeQuery(Message.NoticeQuery notice) {
         if (findRequest(notice.requestId()) != null) {
             Message.OutcomeQuery query = notice.query();
-            services.sender.sendMessage(
-                    notice.participantId(), query.participantShard(), new Message.OutcomePending(query));
+            sender.sendMessage(notice.participantId(), query.participantShard(), new Message.OutcomePending(query));
         }
     }
 
@@ -294,7 +326,7 @@ public final class RequestRouter {
         if (pending != null) {
             pending.awaitsPoller = false;
             pending.uncommittedPositions.removeIf(
-                    position -> services.watermarks.isCommitted(position.shard(), position.term(), position.index()));
+                    position -> watermarks.isCommitted(position.shard(), position.term(), position.index()));
             completeIfCommitted(pending);
         }
     }
@@ -323,14 +355,14 @@ public final class RequestRouter {
         if (!router.canReachMajority()) {
             return new Result.Refused(Result.Cause.NO_MAJORITY);
         }
-        if (services.policy.admitsAllShards()) {
+        if (policy.admitsAllShards()) {
             return null;
         }
-        Refusal refusal = services.policy.checkShard(shard);
+        Refusal refusal = policy.checkShard(shard);
         if (request instanceof Request.Submit submit) {
             for (int index = 0; refusal == null && index < submit.operations().size(); index++) {
                 byte[] key = submit.operations().get(index).key();
-                refusal = services.policy.checkShard(router.getRanges().getShardOfKey(key));
+                refusal = policy.checkShard(router.getRanges().getShardOfKey(key));
             }
         }
         return refusal == null ? null : new Result.Refused(refusal);
@@ -338,7 +370,7 @@ public final class RequestRouter {
 
     /** Counts a notice, and returns the count of the tick just before this one. */
     private int countNotice() {
-        long nowMillis = services.timers.getNowMillis();
+        long nowMillis = timers.getNowMillis();
         if (nowMillis != noticeTickMillis) {
             previousNoticeCount = nowMillis - noticeTickMillis <= MAX_TICK_MILLIS ? noticeCount : 0;
             noticeCount = 0;
@@ -352,12 +384,12 @@ public final class RequestRouter {
         if (pending.callback == null) {
             return;
         }
-        if (services.timers.getNowMillis() >= pending.deadlineMillis || !router.canReachMajority()) {
+        if (timers.getNowMillis() >= pending.deadlineMillis || !router.canReachMajority()) {
             completeRequest(pending, createTimeoutResult(pending), null);
             return;
         }
         resendIfDue(pending);
-        pending.timerId = services.timers.scheduleTask(CHECK_MILLIS, pending);
+        pending.timerId = timers.scheduleTask(CHECK_MILLIS, pending);
     }
 
     private void resendIfDue(PendingRequest pending) {
@@ -368,13 +400,13 @@ public final class RequestRouter {
             // A later resend waits twice as long, since it adds to whatever queue is delaying the answer.
             long elapsedMillis = (long) getElapsedMillis(pending);
             // The first comparison spares most checks from reading the request, which has left the CPU cache.
-            if (elapsedMillis < services.settings.resendMillis()
+            if (elapsedMillis < settings.get().resendMillis()
                     || elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2L)) {
                 return;
             }
             // A change of the target resends all of the shard's messages, which would slow a busy leader further.
             if (pending.sendCount > 1
-                    && !contacts.hasAnsweredSince(pending.shard, services.timers.getNowMillis() - elapsedMillis)) {
+                    && !contacts.hasAnsweredSince(pending.shard, timers.getNowMillis() - elapsedMillis)) {
                 router.recordTimeout(pending.shard, pending.targetId);
             }
         }
@@ -392,12 +424,12 @@ public final class RequestRouter {
     private int getResendMillis(@Nullable Request request) {
         if (request instanceof Request.Submit submit) {
             return Math.max(
-                    services.settings.resendMillis(),
+                    settings.get().resendMillis(),
                     ResendPolicy.getTransferMillis(PayloadSizes.getOperationBytes(submit.operations())));
         }
         return request instanceof Request.ReadShards
-                ? services.settings.requestTimeoutMillis() / 2
-                : services.settings.resendMillis();
+                ? settings.get().requestTimeoutMillis() / 2
+                : settings.get().resendMillis();
     }
 
     private void transmitRequest(PendingRequest pending) {
@@ -406,20 +438,20 @@ public final class RequestRouter {
         }
         pending.targetId = router.getTarget(pending.shard);
         if (pending.request instanceof Request.Submit
-                && !contacts.tryAcquireTransmission(pending.shard, pending.targetId, services.timers.getNowMillis())) {
+                && !contacts.tryAcquireTransmission(pending.shard, pending.targetId, timers.getNowMillis())) {
             // The request's next check tries again.
             pending.outstanding = false;
             return;
         }
-        pending.sendNanos = services.context.clock().getNanos();
-        int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - services.timers.getNowMillis());
-        services.sender.sendMessage(
+        pending.sendNanos = context.clock().getNanos();
+        int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - timers.getNowMillis());
+        sender.sendMessage(
                 pending.targetId,
                 pending.shard,
                 new Message.Call(
                         pending.id,
                         ++pending.sendCount,
-                        services.context.loopIndex(),
+                        context.loopIndex(),
                         timeoutMillis,
                         pending.clusterMillis,
                         pending.mapVersion.getAsLong(),
@@ -437,7 +469,7 @@ public final class RequestRouter {
         }
         BiConsumer<Result, @Nullable Position> callback = Objects.requireNonNull(pending.callback);
         requestsById.removeEntry(pending);
-        services.timers.cancelTask(pending.timerId, pending);
+        timers.cancelTask(pending.timerId, pending);
         // A delayed resend may still refer to the request, and must not keep its payload alive.
         pending.callback = null;
         pending.request = null;
@@ -457,7 +489,7 @@ public final class RequestRouter {
     }
 
     private double getElapsedMillis(PendingRequest pending) {
-        return (services.context.clock().getNanos() - pending.sendNanos) / 1e6;
+        return (context.clock().getNanos() - pending.sendNanos) / 1e6;
     }
 
     private @Nullable PendingRequest findRequest(long requestId) {
@@ -478,7 +510,7 @@ public final class RequestRouter {
         prefetchedBlockBits |= blockBit;
         for (int lowBits = 0; lowBits < 1 << BLOCK_ID_BITS; lowBits++) {
             PendingRequest pending = requestsById.getChain((int) requestId ^ lowBits);
-            services.prefetchSum += pending == null ? 0 : pending.hash + pending.timerId;
+            prefetchSum += pending == null ? 0 : pending.hash + pending.timerId;
         }
     }
 

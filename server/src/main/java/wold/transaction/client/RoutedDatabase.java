@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.item.IndexSchema;
 import wold.item.ShardRanges;
+import wold.routing.Router;
 import wold.runtime.KeyRange;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -21,23 +22,29 @@ import wold.transaction.protocol.WriteId;
 public final class RoutedDatabase implements Database {
     private static final int PAGE_BYTES = 1 << 20;
 
-    private final LoopServices services;
+    private final Router router;
+    private final TimerWheel timers;
+    private final LongSupplier clusterTime;
     private final RequestRouter requests;
     private final LongSupplier arrivalMillis;
     private final LongSupplier mapVersion;
     private final ResendContext resendContext;
 
-    public RoutedDatabase(LoopServices services, RequestRouter requests) {
-        this(services, requests, services::getClusterMillis, () -> Caller.NO_MAP_VERSION, ResendContext.UNSIGNED);
+    public RoutedDatabase(Router router, TimerWheel timers, LongSupplier clusterTime, RequestRouter requests) {
+        this(router, timers, clusterTime, requests, clusterTime, () -> Caller.NO_MAP_VERSION, ResendContext.UNSIGNED);
     }
 
     private RoutedDatabase(
-            LoopServices services,
+            Router router,
+            TimerWheel timers,
+            LongSupplier clusterTime,
             RequestRouter requests,
             LongSupplier arrivalMillis,
             LongSupplier mapVersion,
             ResendContext resendContext) {
-        this.services = services;
+        this.router = router;
+        this.timers = timers;
+        this.clusterTime = clusterTime;
         this.requests = requests;
         this.arrivalMillis = arrivalMillis;
         this.mapVersion = mapVersion;
@@ -46,27 +53,27 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public Database bindArrival(long boundMillis) {
-        return new RoutedDatabase(services, requests, () -> boundMillis, mapVersion, resendContext);
+        return new RoutedDatabase(router, timers, clusterTime, requests, () -> boundMillis, mapVersion, resendContext);
     }
 
     @Override
     public Database bindMapVersion(LongSupplier boundVersion) {
-        return new RoutedDatabase(services, requests, arrivalMillis, boundVersion, resendContext);
+        return new RoutedDatabase(router, timers, clusterTime, requests, arrivalMillis, boundVersion, resendContext);
     }
 
     @Override
     public Database bindResendContext(ResendContext boundContext) {
-        return new RoutedDatabase(services, requests, arrivalMillis, mapVersion, boundContext);
+        return new RoutedDatabase(router, timers, clusterTime, requests, arrivalMillis, mapVersion, boundContext);
     }
 
     @Override
     public long getClusterMillis() {
-        return services.getClusterMillis();
+        return clusterTime.getAsLong();
     }
 
     @Override
     public void scheduleResend(int delayMillis, Runnable resend) {
-        services.timers.scheduleTask(delayMillis, resend);
+        timers.scheduleTask(delayMillis, resend);
     }
 
     @Override
@@ -107,7 +114,7 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public ShardRanges getRanges() {
-        return services.router.getRanges();
+        return router.getRanges();
     }
 
     @Override
@@ -123,7 +130,7 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void estimateTableSize(int tableId, Consumer<Result> callback) {
-        new TableSizeEstimator(this, tableId, services.router.getRanges(), callback).startEstimate();
+        new TableSizeEstimator(this, tableId, router.getRanges(), callback).startEstimate();
     }
 
     @Override
@@ -143,7 +150,7 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void sendMapCommand(byte[] encodedRequest, Consumer<Result> callback) {
-        sendRequest(services.router.getRanges().getMetadataShard(), new Request.ChangeMap(encodedRequest), callback);
+        sendRequest(router.getRanges().getMetadataShard(), new Request.ChangeMap(encodedRequest), callback);
     }
 
     @Override

@@ -3,7 +3,14 @@ package wold.transaction.coordinator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import wold.transaction.loop.LoopServices;
+import wold.codec.ByteWriter;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
+import wold.transaction.contention.ContentionTracker;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.MessageSender;
+import wold.transaction.loop.OutcomeCounters;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
@@ -12,16 +19,47 @@ import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
 
 /** Turns an attempt's votes into its outcome: it sends Release, the notice, ConditionalCommit, Commit and the reply. */
-final class AttemptDecider {
-    private final LoopServices services;
+public final class AttemptDecider {
+    private final LoopContext context;
+    private final Router router;
+    private final TimerWheel timers;
+    private final BatchClock markClock;
+    private final ContentionTracker contention;
+    private final Admission admission;
+    private final RequestMemory memory;
+    private final ByteWriter scratch;
+    private final MessageSender sender;
+    private final OutcomeCounters outcomes;
     private final PrepareSender prepares;
     private final AttemptFinisher finisher;
 
-    AttemptDecider(LoopServices services, PrepareSender prepares, AttemptFinisher finisher) {
-        this.services = services;
+    public AttemptDecider(
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            BatchClock markClock,
+            ContentionTracker contention,
+            Admission admission,
+            RequestMemory memory,
+            ByteWriter scratch,
+            MessageSender sender,
+            OutcomeCounters outcomes,
+            PrepareSender prepares,
+            AttemptFinisher finisher) {
+        this.context = context;
+        this.router = router;
+        this.timers = timers;
+        this.markClock = markClock;
+        this.contention = contention;
+        this.admission = admission;
+        this.memory = memory;
+        this.scratch = scratch;
+        this.sender = sender;
+        this.outcomes = outcomes;
         this.prepares = prepares;
         this.finisher = finisher;
     }
@@ -36,7 +74,7 @@ final class AttemptDecider {
         // Under overload, thousands of items have a conflict by chance, and hot parts are prepared one after another.
         for (int index = 0; report.hasHotItem() && index < part.reasons.size(); index++) {
             if (part.reasons.get(index).code() == Reason.Code.CONFLICT) {
-                services.contention.recordReportedConflict(
+                contention.recordReportedConflict(
                         attempt.getOperations(part).get(index).key());
             }
         }
@@ -69,16 +107,16 @@ final class AttemptDecider {
         boolean needsAdmission = attempt.sumAllowedBytes() == 0 && expectedBytes > 2 * attempt.reservedBytes;
         // The attempt's own charge would otherwise throttle each of its successors too.
         int reservedBytes = attempt.reservedBytes;
-        attempt.setReservedBytes(services.memory, 0);
+        attempt.setReservedBytes(memory, 0);
         boolean lacksMemory =
-                needsAdmission && attempt.mayTimeOut() && services.admission.checkWriteMemory(expectedBytes) != null;
-        attempt.setReservedBytes(services.memory, reservedBytes);
+                needsAdmission && attempt.mayTimeOut() && admission.checkWriteMemory(expectedBytes) != null;
+        attempt.setReservedBytes(memory, reservedBytes);
         if (lacksMemory) {
             attempt.isThrottled = true;
             handleTimeout(attempt);
             return;
         }
-        attempt.setReservedBytes(services.memory, Math.max(attempt.reservedBytes, expectedBytes));
+        attempt.setReservedBytes(memory, Math.max(attempt.reservedBytes, expectedBytes));
         boolean isFirstReport = part.allowedBytes == 0;
         part.allowedBytes = report.itemBytes();
         if (attempt.sumAllowedBytes() > RequestMemory.MAX_TRANSACTION_BYTES) {
@@ -90,7 +128,7 @@ final class AttemptDecider {
             // An item that keeps growing must not extend the vote timeout without limit.
             prepares.sendLaterPrepare(attempt, part);
         }
-        services.reachFaultPoint("coordinator.afterSizeReport");
+        context.reachFaultPoint("coordinator.afterSizeReport");
     }
 
     void handleQueryAnswer(Attempt attempt, Message.QueryAnswer answer) {
@@ -100,7 +138,7 @@ final class AttemptDecider {
         }
         attempt.recordQueryAnswer(part, answer);
         if (attempt.hasAllDurableVotes()) {
-            services.reachFaultPoint("coordinator.afterRecoveryAnswers");
+            context.reachFaultPoint("coordinator.afterRecoveryAnswers");
             appendDecision(attempt, attempt.computeOutcome(), true);
         }
     }
@@ -112,20 +150,19 @@ final class AttemptDecider {
         } else if (attempt == null || attempt.getPhase() != Attempt.Phase.VOTING) {
             finisher.answerOrphanQuery(
                     leader, senderId, new Message.OrphanQuery(query.attempt(), query.voteId()), attempt);
-        } else if (mayNoticeHaveArrived(
-                attempt, query.writerAgeNanos() + services.router.getSiteDelayNanos(senderId))) {
+        } else if (mayNoticeHaveArrived(attempt, query.writerAgeNanos() + router.getSiteDelayNanos(senderId))) {
             Caller caller = Objects.requireNonNull(attempt.firstCaller);
-            services.sender.sendMessage(
+            sender.sendMessage(
                     caller.nodeId(), caller.loopIndex(), new Message.NoticeQuery(caller.requestId(), senderId, query));
         } else {
-            services.sender.sendMessage(senderId, query.participantShard(), new Message.OutcomePending(query));
+            sender.sendMessage(senderId, query.participantShard(), new Message.OutcomePending(query));
         }
     }
 
     private boolean mayNoticeHaveArrived(Attempt attempt, long writerAgeNanos) {
         return attempt.isNoticeSent()
-                && services.markClock.getNanos() - writerAgeNanos - attempt.noticeNanos
-                        >= services.router.getSiteDelayNanos(
+                && markClock.getNanos() - writerAgeNanos - attempt.noticeNanos
+                        >= router.getSiteDelayNanos(
                                 Objects.requireNonNull(attempt.firstCaller).nodeId());
     }
 
@@ -143,7 +180,7 @@ final class AttemptDecider {
                 && !attempt.isReleased()
                 && !attempt.isDelegated()) {
             attempt.recordDelegation(part);
-            services.sender.sendToShard(
+            sender.sendToShard(
                     part.shard,
                     new Message.ConditionalCommit(
                             attempt.getId(),
@@ -151,7 +188,7 @@ final class AttemptDecider {
                             attempt.getEpoch(),
                             attempt.getTimestamp(),
                             attempt.getRecordCount()));
-            services.reachFaultPoint("coordinator.afterConditionalCommit");
+            context.reachFaultPoint("coordinator.afterConditionalCommit");
         }
     }
 
@@ -161,11 +198,11 @@ final class AttemptDecider {
             return;
         }
         if (attempt.computeOutcome() instanceof Outcome.Final outcome) {
-            attempt.recordNotice(outcome.isCommitted(), services.markClock.getNanos());
+            attempt.recordNotice(outcome.isCommitted(), markClock.getNanos());
             List<Position> positions = attempt.listVoteIds();
             positions.add(attempt.getId());
             attempt.leader.sendNotice(caller, attempt.addRetrySlot(outcome.result()), positions, false);
-            services.reachFaultPoint("coordinator.afterNotice");
+            context.reachFaultPoint("coordinator.afterNotice");
         }
     }
 
@@ -176,12 +213,12 @@ final class AttemptDecider {
                 sendResolve(attempt, part, null);
             }
         }
-        services.reachFaultPoint("coordinator.afterRelease");
+        context.reachFaultPoint("coordinator.afterRelease");
     }
 
     /** Begin and every vote have committed, which fixes the outcome. */
     private void decideAttempt(Attempt attempt) {
-        services.reachFaultPoint("coordinator.afterVotesDurable");
+        context.reachFaultPoint("coordinator.afterVotesDurable");
         Outcome outcome = attempt.computeOutcome();
         appendDecision(attempt, outcome, false);
         if (outcome instanceof Outcome.Final(Result result)) {
@@ -196,7 +233,7 @@ final class AttemptDecider {
 
     private void appendDecision(Attempt attempt, Outcome outcome, boolean isRecovered) {
         ShardLeader leader = attempt.leader;
-        byte[] voteIds = attempt.encodeVoteIds(outcome.isCommitted(), services.scratch);
+        byte[] voteIds = attempt.encodeVoteIds(outcome.isCommitted(), scratch);
         // Callers and participants already have an outcome that durable votes fixed in this term.
         boolean isAwaited = isRecovered || outcome instanceof Outcome.Abandoned;
         long decisionIndex = leader.appendCommand(
@@ -210,19 +247,19 @@ final class AttemptDecider {
                         attempt.getRecordCount()),
                 isAwaited);
         attempt.recordDecision(outcome, decisionIndex);
-        services.timers.cancelTask(attempt.timerId, attempt);
-        attempt.setReservedBytes(services.memory, 0);
-        services.admission.addUndecided(-1);
-        services.outcomes.countOutcome(outcome);
+        timers.cancelTask(attempt.timerId, attempt);
+        attempt.setReservedBytes(memory, 0);
+        admission.addUndecided(-1);
+        outcomes.countOutcome(outcome);
         attempt.answerInspections();
         if (isAwaited) {
             leader.awaitCommit(() -> handleDecisionCommit(attempt));
         }
-        services.reachFaultPoint("coordinator.afterDecisionAppended");
+        context.reachFaultPoint("coordinator.afterDecisionAppended");
     }
 
     private void handleDecisionCommit(Attempt attempt) {
-        services.reachFaultPoint("coordinator.afterDecisionCommitted");
+        context.reachFaultPoint("coordinator.afterDecisionCommitted");
         finisher.finalizeAttempt(attempt);
         attempt.answerInspections();
         if (attempt.outcome instanceof Outcome.Final(Result result)) {
@@ -260,9 +297,9 @@ final class AttemptDecider {
                 attempt.getRecordCount());
         if (voteId == null) {
             // The part may still wait for the answer to its Prepare.
-            services.sender.sendToShard(part.shard, resolve);
+            sender.sendToShard(part.shard, resolve);
         } else {
-            part.sendMessage(services, resolve);
+            part.sendMessage(sender, timers, resolve);
         }
     }
 
@@ -270,8 +307,8 @@ final class AttemptDecider {
         // The attempt's own charge covers one reply.
         Caller firstCaller = attempt.firstCaller;
         Result reply = attempt.addRetrySlot(result);
-        attempt.answerCallers(caller -> attempt.leader.sendReply(
-                caller, caller.equals(firstCaller) ? reply : services.admission.admitReplay(reply)));
+        attempt.answerCallers(caller ->
+                attempt.leader.sendReply(caller, caller.equals(firstCaller) ? reply : admission.admitReplay(reply)));
     }
 
     void requestRetries(Attempt attempt) {

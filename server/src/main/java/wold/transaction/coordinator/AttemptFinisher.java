@@ -1,25 +1,56 @@
 package wold.transaction.coordinator;
 
+import java.util.function.Supplier;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Generations;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
 import wold.transaction.coordinator.Attempt.Phase;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.MessageSender;
+import wold.transaction.loop.ResendPolicy;
+import wold.transaction.loop.WatermarkSender;
+import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * A coordinator's work after Decision: it appends End once every participant is known to have resolved its vote.
  * Watermarks normally show that. Finalize is for an attempt whose Commit or watermark may have been lost.
  */
-final class AttemptFinisher {
-    private final LoopServices services;
+public final class AttemptFinisher {
+    private final LoopContext context;
+    private final TimerWheel timers;
+    private final Watermarks watermarks;
+    private final WatermarkSender watermarkSender;
+    private final MessageSender sender;
+    private final ResendPolicy resends;
+    private final Supplier<TransactionSettings> settings;
     private final AttemptTable attempts;
     private final LongArrayList endedIndexes = new LongArrayList();
 
-    AttemptFinisher(LoopServices services, AttemptTable attempts) {
-        this.services = services;
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    public AttemptFinisher(
+            LoopContext context,
+            TimerWheel timers,
+            Watermarks watermarks,
+            WatermarkSender watermarkSender,
+            MessageSender sender,
+            ResendPolicy resends,
+            Supplier<TransactionSettings> settings,
+            AttemptTable attempts) {
+        this.context = context;
+        this.timers = timers;
+        this.watermarks = watermarks;
+        this.watermarkSender = watermarkSender;
+        this.sender = sender;
+        this.resends = resends;
+        this.settings = settings;
         this.attempts = attempts;
     }
 
@@ -39,12 +70,12 @@ final class AttemptFinisher {
                 ? leader.term >= query.attempt().term()
                 : attempt.hasCommittedDecision() && !attempt.isCommitted();
         if (abandoned) {
-            services.sender.sendMessage(
+            sender.sendMessage(
                     senderId, query.participantShard(), new Message.OrphanRelease(query.attempt(), query.voteId()));
         } else if (attempt != null && attempt.isCommitted()) {
             // The participant lacks the Commit.
             Part part = attempt.getPart(query.participantShard());
-            services.sender.sendMessage(
+            sender.sendMessage(
                     senderId,
                     part.shard,
                     new Message.Resolve(
@@ -67,12 +98,12 @@ final class AttemptFinisher {
         for (int index = 0; index < leader.attempts.getAgedCount(); index++) {
             sum += leader.attempts.getElement(index).prefetchParts();
         }
-        services.prefetchSum += sum;
+        prefetchSum += sum;
         leader.attempts.sweepElements(this::endIfFinished);
         if (!endedIndexes.isEmpty()) {
             leader.appendCommand(new Command.End(endedIndexes.toLongArray()), false);
             endedIndexes.clear();
-            services.reachFaultPoint("coordinator.afterEndAppended");
+            context.reachFaultPoint("coordinator.afterEndAppended");
         }
     }
 
@@ -84,12 +115,12 @@ final class AttemptFinisher {
         boolean isResolved = true;
         for (Part part : attempt.parts) {
             if (!attempt.watermarkQueued) {
-                services.watermarkSender.queueReport(part.lastTargetId);
+                watermarkSender.queueReport(part.lastTargetId);
             }
             // After any other outcome, a participant that missed the Release asks about its orphan vote.
             if (attempt.isCommitted()
                     && part.state != Part.State.FINALIZED
-                    && services.watermarks.getResolvedIndex(part.shard)
+                    && watermarks.getResolvedIndex(part.shard)
                             < Generations.qualifyIndex(part.voteTerm, part.voteIndex)) {
                 isResolved = false;
                 finalizeIfDue(attempt, part);
@@ -105,10 +136,10 @@ final class AttemptFinisher {
 
     private void finalizeIfDue(Attempt attempt, Part part) {
         boolean isOverdue = attempt.getPhase() == Phase.FINALIZING
-                || services.timers.getNowMillis() - attempt.startMillis >= services.settings.getWatermarkWaitMillis();
+                || timers.getNowMillis() - attempt.startMillis >= settings.get().getWatermarkWaitMillis();
         if (isOverdue
-                ? services.resends.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)
-                : services.resends.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis)) {
+                ? resends.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)
+                : resends.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis)) {
             attempt.startFinalizing();
             sendFinalize(attempt, part);
         }
@@ -116,7 +147,8 @@ final class AttemptFinisher {
 
     private void sendFinalize(Attempt attempt, Part part) {
         part.sendMessage(
-                services,
+                sender,
+                timers,
                 new Message.Resolve(
                         attempt.getId(),
                         attempt.leader.term,

@@ -15,7 +15,7 @@ public final class AttemptTable {
     /** Clients choose tokens, so they must not be able to predict the slots. */
     private final long seed;
 
-    AttemptTable(long seed) {
+    public AttemptTable(long seed) {
         this.seed = seed;
     }
 

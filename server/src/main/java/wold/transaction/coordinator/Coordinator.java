@@ -5,9 +5,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
-import wold.transaction.loop.LoopServices;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.MessageSender;
+import wold.transaction.loop.NodeHooks;
 import wold.transaction.loop.ResendPolicy;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
@@ -19,6 +25,8 @@ import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
+import wold.transaction.support.RequestMemory;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * A leader's role as the owner of tokens. It starts attempts, recovers those of its predecessors, and runs their timers.
@@ -29,7 +37,15 @@ public final class Coordinator {
     private static final int UNDECIDED_CHECK_MILLIS = 30;
     private static final int MAX_VOTE_TIMEOUT_MILLIS = 90_000;
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final TimerWheel timers;
+    private final Admission admission;
+    private final RequestMemory memory;
+    private final MessageSender sender;
+    private final ResendPolicy resends;
+    private final Supplier<TransactionSettings> settings;
+    private final NodeHooks hooks;
     private final AttemptTable attempts;
     private final PrepareSender prepares;
     private final AttemptDecider decider;
@@ -40,17 +56,34 @@ public final class Coordinator {
     /** The vote timeout for the successor of each recent attempt that timed out and was not its token's first. */
     private final Map<Position, Integer> nextTimeoutMillisByAttempt = new HashMap<>();
 
-    public Coordinator(LoopServices services) {
-        this.services = services;
-        attempts = new AttemptTable(services.context.random().nextLong());
-        prepares = new PrepareSender(services);
-        finisher = new AttemptFinisher(services, attempts);
-        decider = new AttemptDecider(services, prepares, finisher);
+    public Coordinator(
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            Admission admission,
+            RequestMemory memory,
+            MessageSender sender,
+            ResendPolicy resends,
+            Supplier<TransactionSettings> settings,
+            NodeHooks hooks,
+            AttemptTable attempts,
+            PrepareSender prepares,
+            AttemptFinisher finisher,
+            AttemptDecider decider) {
+        this.context = context;
+        this.router = router;
+        this.timers = timers;
+        this.admission = admission;
+        this.memory = memory;
+        this.sender = sender;
+        this.resends = resends;
+        this.settings = settings;
+        this.hooks = hooks;
+        this.attempts = attempts;
+        this.prepares = prepares;
+        this.finisher = finisher;
+        this.decider = decider;
         inspector = new AttemptInspector(attempts, prepares);
-    }
-
-    public AttemptTable getAttempts() {
-        return attempts;
     }
 
     /** Returns the token's latest attempt, unless the applied ledger has taken its place. */
@@ -72,7 +105,7 @@ public final class Coordinator {
             Attempt attempt =
                     addAttempt(leader, new Position(leader.shard, stored.term(), stored.index()), stored.begin());
             if (stored.decision() == null) {
-                services.admission.addUndecided(1);
+                admission.addUndecided(1);
                 for (Part part : attempt.parts) {
                     sendToPart(attempt, part);
                 }
@@ -96,9 +129,9 @@ public final class Coordinator {
         leader.attempts.markAllAged();
         leader.attempts.sweepElements(attempt -> {
             attempts.removeAttempt(attempt);
-            attempt.setReservedBytes(services.memory, 0);
+            attempt.setReservedBytes(memory, 0);
             if (attempt.outcome == null) {
-                services.admission.addUndecided(-1);
+                admission.addUndecided(-1);
             }
             decider.requestRetries(attempt);
             return true;
@@ -123,14 +156,14 @@ public final class Coordinator {
                 submit.resendContext().createOrigin(leader.snapshot.getLastCutEpoch()));
         Attempt attempt = addAttempt(leader, leader.getPosition(leader.appendCommand(begin, true)), begin);
         attempt.operations = operations;
-        attempt.setReservedBytes(services.memory, operations.getByteCount());
+        attempt.setReservedBytes(memory, operations.getByteCount());
         attempt.abandonedAttempt = abandonedAttempt;
         attempt.firstCaller = caller;
         attempt.retryLatencyMillis = submit.roundTripMillis();
         attempt.reportsTentative = abandonedAttempt != null || leader.canUseNotice(caller);
-        services.admission.addUndecided(1);
+        admission.addUndecided(1);
         prepares.sendFirstPrepares(attempt, operations);
-        services.reachFaultPoint("coordinator.afterBeginAppended");
+        context.reachFaultPoint("coordinator.afterBeginAppended");
     }
 
     /**
@@ -139,7 +172,7 @@ public final class Coordinator {
      */
     void addCaller(Attempt attempt, Caller caller) {
         if (attempt.hasFinalOutcome() && attempt.outcome instanceof Outcome.Final(Result result)) {
-            attempt.leader.sendReply(caller, services.admission.admitReplay(result));
+            attempt.leader.sendReply(caller, admission.admitReplay(result));
             return;
         }
         if (attempt.otherCallers.isEmpty()) {
@@ -147,7 +180,7 @@ public final class Coordinator {
         }
         attempt.otherCallers.add(caller);
         boolean mayBeReported = attempt.isNoticeSent() || attempt.term != attempt.leader.term;
-        services.timers.scheduleTask(services.settings.markWaitMillis(), () -> {
+        timers.scheduleTask(settings.get().markWaitMillis(), () -> {
             if (mayBeReported) {
                 answerWaitingCaller(attempt, caller, new Result.Unknown());
             } else if (attempt.leader.isServing() && attempt.otherCallers.contains(caller)) {
@@ -189,14 +222,14 @@ public final class Coordinator {
                 }
             }
             case Message.SpaceRefusal refusal -> {
-                services.admission.recordFullShard(refusal.participantShard());
+                admission.recordFullShard(refusal.participantShard());
                 if (attempt != null && attempt.mayTimeOut()) {
                     attempt.isThrottled = true;
                     decider.handleTimeout(attempt);
                 }
             }
             case Message.RangeRefusal _ -> {
-                services.refreshRanges.run();
+                hooks.refreshRanges.run();
                 if (attempt != null && attempt.mayTimeOut()) {
                     decider.handleTimeout(attempt);
                 }
@@ -217,9 +250,9 @@ public final class Coordinator {
     }
 
     private Attempt addAttempt(ShardLeader leader, Position id, Command.Begin begin) {
-        var attempt = new Attempt(leader, id, begin, services.timers.getNowMillis(), check);
+        var attempt = new Attempt(leader, id, begin, timers.getNowMillis(), check);
         attempts.addAttempt(attempt, begin.token());
-        attempt.timerId = services.timers.scheduleTask(FIRST_CHECK_MILLIS, attempt);
+        attempt.timerId = timers.scheduleTask(FIRST_CHECK_MILLIS, attempt);
         return attempt;
     }
 
@@ -237,12 +270,11 @@ public final class Coordinator {
             if (!part.isDurable()
                     && !attempt.isPrepareWithheld(part)
                     && !mayBeInTransit(attempt, part)
-                    && services.resends.isResendDue(
-                            part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)) {
+                    && resends.isResendDue(part.shard, part.lastTargetId, attempt.startMillis, part.lastSendMillis)) {
                 sendToPart(attempt, part);
             }
         }
-        attempt.timerId = services.timers.scheduleTask(UNDECIDED_CHECK_MILLIS, attempt);
+        attempt.timerId = timers.scheduleTask(UNDECIDED_CHECK_MILLIS, attempt);
     }
 
     /**
@@ -250,43 +282,43 @@ public final class Coordinator {
      * Otherwise a large transaction on slow nodes or links would be abandoned again and again.
      */
     private boolean hasTimedOut(Attempt attempt) {
-        long waitMillis = services.timers.getNowMillis() - attempt.voteTimerStartMillis;
+        long waitMillis = timers.getNowMillis() - attempt.voteTimerStartMillis;
         return attempt.abandonedAttempt == null
-                ? waitMillis > services.settings.voteTimeoutMillis()
+                ? waitMillis > settings.get().voteTimeoutMillis()
                 : waitMillis > getLaterTimeoutMillis(attempt)
                         && attempt.listVoteIds().size() < attempt.parts.length;
     }
 
     private int getLaterTimeoutMillis(Attempt attempt) {
         return nextTimeoutMillisByAttempt.getOrDefault(
-                attempt.abandonedAttempt, 4 * services.settings.voteTimeoutMillis());
+                attempt.abandonedAttempt, 4 * settings.get().voteTimeoutMillis());
     }
 
     private void extendNextTimeout(Attempt attempt) {
         // A longer timeout cannot help a shard without a leader, and would block the attempt's other items.
         boolean lacksLeader = Arrays.stream(attempt.parts)
                 .anyMatch(part -> part.voteIndex == 0
-                        && (services.router.isLeaderless(part.shard)
-                                || services.resends.isMisrouted(part.shard, part.lastTargetId, attempt.startMillis)));
+                        && (router.isLeaderless(part.shard)
+                                || resends.isMisrouted(part.shard, part.lastTargetId, attempt.startMillis)));
         if (attempt.abandonedAttempt != null && !lacksLeader) {
             Position id = attempt.getId();
             nextTimeoutMillisByAttempt.put(id, Math.min(2 * getLaterTimeoutMillis(attempt), MAX_VOTE_TIMEOUT_MILLIS));
-            services.timers.scheduleTask(2 * MAX_VOTE_TIMEOUT_MILLIS, () -> nextTimeoutMillisByAttempt.remove(id));
+            timers.scheduleTask(2 * MAX_VOTE_TIMEOUT_MILLIS, () -> nextTimeoutMillisByAttempt.remove(id));
         }
     }
 
     /** Returns whether a copy of a large Prepare would only queue behind the last one. */
     private boolean mayBeInTransit(Attempt attempt, Part part) {
         return attempt.operations != null
-                && services.timers.getNowMillis() - part.lastSendMillis
+                && timers.getNowMillis() - part.lastSendMillis
                         < ResendPolicy.getTransferMillis(attempt.operations.getByteCount() / attempt.parts.length)
-                && !services.resends.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis);
+                && !resends.isMisrouted(part.shard, part.lastTargetId, part.lastSendMillis);
     }
 
     /** Sends the message whose answer the undecided attempt waits for. */
     private void sendToPart(Attempt attempt, Part part) {
         if (attempt.getPhase() == Attempt.Phase.RECOVERING) {
-            part.sendMessage(services, new Message.Query(attempt.getId(), attempt.leader.term));
+            part.sendMessage(sender, timers, new Message.Query(attempt.getId(), attempt.leader.term));
         } else {
             prepares.sendLaterPrepare(attempt, part);
         }

@@ -3,7 +3,8 @@ package wold.transaction.coordinator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.PeerStatus;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
+import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
@@ -67,9 +68,9 @@ final class Part {
     }
 
     /** Records where and when {@code message} was sent, for the {@link wold.transaction.loop.ResendPolicy}. */
-    void sendMessage(LoopServices services, Message message) {
-        lastTargetId = services.sender.sendToShard(shard, message);
-        lastSendMillis = services.timers.getNowMillis();
+    void sendMessage(MessageSender sender, TimerWheel timers, Message message) {
+        lastTargetId = sender.sendToShard(shard, message);
+        lastSendMillis = timers.getNowMillis();
     }
 
     void setVoteId(@Nullable Position voteId) {

@@ -1,8 +1,11 @@
 package wold.transaction.coordinator;
 
 import java.util.Objects;
+import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
+import wold.transaction.contention.ContentionTracker;
+import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.OperationList;
 import wold.transaction.support.RequestMemory;
@@ -11,14 +14,20 @@ import wold.transaction.support.RequestMemory;
  * Decides when each participant gets which Prepare. Without hot items, all get theirs at once. Participants with hot
  * items are prepared later, so that they hold their marks for less time or, as the last agent, not at all.
  */
-final class PrepareSender {
+public final class PrepareSender {
     /** A last agent that has found this many final Prepares stale must vote on the next, with marks if necessary. */
     private static final int MAX_FINAL_PREPARE_COUNT = 4;
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final TimerWheel timers;
+    private final ContentionTracker contention;
+    private final MessageSender sender;
 
-    PrepareSender(LoopServices services) {
-        this.services = services;
+    public PrepareSender(LoopContext context, TimerWheel timers, ContentionTracker contention, MessageSender sender) {
+        this.context = context;
+        this.timers = timers;
+        this.contention = contention;
+        this.sender = sender;
     }
 
     void sendFirstPrepares(Attempt attempt, OperationList operations) {
@@ -40,7 +49,7 @@ final class PrepareSender {
      * sequential, so their sum can exceed any fixed timeout. Callers must bound the number of calls per part.
      */
     void sendDelayedPrepare(Attempt attempt, Part part) {
-        attempt.voteTimerStartMillis = services.timers.getNowMillis();
+        attempt.voteTimerStartMillis = timers.getNowMillis();
         sendLaterPrepare(attempt, part);
     }
 
@@ -66,7 +75,7 @@ final class PrepareSender {
             agent.addCandidate(part, request);
         }
         sendWithheldPrepares(attempt);
-        services.reachFaultPoint("coordinator.afterDelegationRequest");
+        context.reachFaultPoint("coordinator.afterDelegationRequest");
     }
 
     /**
@@ -105,9 +114,9 @@ final class PrepareSender {
             attempt.recordDelegation(part);
             agent.finalPrepareCount = 1;
             // A retry reaches this participant only after its other votes, too.
-            attempt.retryLatencyMillis += (int) (services.timers.getNowMillis() - attempt.startMillis);
+            attempt.retryLatencyMillis += (int) (timers.getNowMillis() - attempt.startMillis);
             sendLaterPrepare(attempt, part);
-            services.reachFaultPoint("coordinator.afterFinalPrepare");
+            context.reachFaultPoint("coordinator.afterFinalPrepare");
         }
     }
 
@@ -117,7 +126,7 @@ final class PrepareSender {
      */
     private void orderHotParts(Attempt attempt, OperationList operations) {
         for (int index = 0; index < operations.size(); index++) {
-            if (services.contention.isHot(operations.getKeyPrefix(index))) {
+            if (contention.isHot(operations.getKeyPrefix(index))) {
                 attempt.getPart(attempt.operationShards[index]).state = Part.State.WITHHELD;
             }
         }
@@ -150,7 +159,8 @@ final class PrepareSender {
                         attempt.getRecordCount() - part.recordCount)
                 : null;
         part.sendMessage(
-                services,
+                sender,
+                timers,
                 new Message.Prepare(
                         attempt.getId(),
                         attempt.getOperations(part),

@@ -3,12 +3,15 @@ package wold.transaction.coordinator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
 import wold.ledger.TokenLedger;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
-import wold.transaction.loop.LoopServices;
+import wold.routing.Router;
+import wold.time.TimerWheel;
+import wold.transaction.loop.Admission;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
@@ -21,17 +24,33 @@ import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.TailTokens;
+import wold.transaction.support.RequestMemory;
 
 /** Answers the requests that name a token from the ledger or its running attempt, and starts an attempt otherwise. */
 public final class TokenRequests {
     private static final int LEADERLESS_POLL_MILLIS = 15;
 
-    private final LoopServices services;
+    private final Router router;
+    private final TimerWheel timers;
+    private final Admission admission;
+    private final RequestMemory memory;
+    private final ByteWriter scratch;
     private final TailTokens tokens;
     private final Coordinator coordinator;
 
-    public TokenRequests(LoopServices services, TailTokens tokens, Coordinator coordinator) {
-        this.services = services;
+    public TokenRequests(
+            Router router,
+            TimerWheel timers,
+            Admission admission,
+            RequestMemory memory,
+            ByteWriter scratch,
+            TailTokens tokens,
+            Coordinator coordinator) {
+        this.router = router;
+        this.timers = timers;
+        this.admission = admission;
+        this.memory = memory;
+        this.scratch = scratch;
         this.tokens = tokens;
         this.coordinator = coordinator;
     }
@@ -164,7 +183,7 @@ public final class TokenRequests {
         if (leader.dateLimit.refuseDate(caller, context.signedSeconds())) {
             return;
         }
-        Result refusal = services.admission.findRefusal(caller, leader.lacksSpace(List.of()));
+        Result refusal = admission.findRefusal(caller, leader.lacksSpace(List.of()));
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;
@@ -184,15 +203,14 @@ public final class TokenRequests {
         if (byteCount <= TokenLedger.MAX_INLINE_BYTES) {
             return null;
         }
-        Refusal refusal = services.policy.checkSpilledOutcome(
-                byteCount, services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes());
-        return refusal != null ? refusal : services.admission.checkWriteMemory(byteCount);
+        Refusal refusal = admission.checkSpilledOutcome(byteCount);
+        return refusal != null ? refusal : admission.checkWriteMemory(byteCount);
     }
 
     /** An entry that version 0.1.0 stored has the digest of the encoded operations. */
     private boolean hasPayload(Request.Submit submit, Digest payload) {
         return payload.equals(submit.payload())
-                || payload.equals(Operation.computeDigest(submit.operations(), services.scratch));
+                || payload.equals(Operation.computeDigest(submit.operations(), scratch));
     }
 
     /** Returns null for a spilled outcome, which is final and no revocation. */
@@ -220,9 +238,8 @@ public final class TokenRequests {
             leader.requestRetry(caller, false);
             return;
         }
-        Result refusal = services.admission.findRefusal(
-                caller,
-                leader.lacksSpace(submit.operations()) || services.admission.hasFullParticipant(submit.operations()));
+        Result refusal = admission.findRefusal(
+                caller, leader.lacksSpace(submit.operations()) || admission.hasFullParticipant(submit.operations()));
         if (refusal != null) {
             leader.sendReply(caller, refusal);
             return;
@@ -230,37 +247,37 @@ public final class TokenRequests {
         if (leader.dateLimit.refuseDate(caller, submit.resendContext().signedSeconds())) {
             return;
         }
-        OperationList operations = OperationList.encodeOperations(submit.operations(), services.scratch);
-        Refusal memoryRefusal = services.admission.checkWriteMemory(operations.getByteCount());
+        OperationList operations = OperationList.encodeOperations(submit.operations(), scratch);
+        Refusal memoryRefusal = admission.checkWriteMemory(operations.getByteCount());
         if (memoryRefusal != null) {
             leader.sendReply(caller, new Result.Refused(memoryRefusal));
             return;
         }
         int[] operationShards = new int[operations.size()];
         for (int index = 0; index < operationShards.length; index++) {
-            operationShards[index] = services.router.getRanges().getShardOfPrefix(operations.getKeyPrefix(index));
-            if (services.router.isLeaderless(operationShards[index])) {
+            operationShards[index] = router.getRanges().getShardOfPrefix(operations.getKeyPrefix(index));
+            if (router.isLeaderless(operationShards[index])) {
                 // An attempt started now would hold the other participants' items until that election ends.
                 postponeSubmit(leader, caller, submit);
                 return;
             }
         }
         long costNanos = AdmissionQueue.estimateCostNanos(operations.size(), operations.getEncodedLength());
-        switch (services.admission.admitWrite(caller, costNanos)) {
+        switch (admission.admitWrite(caller, costNanos)) {
             case START ->
                 coordinator.startAttempt(leader, caller, submit, operations, operationShards, abandonedAttempt);
-            case WAIT -> services.admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit));
+            case WAIT -> admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit));
             case REFUSE -> {}
         }
     }
 
     private void postponeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
-        services.admission.addPostponed(1);
+        admission.addPostponed(1);
         int submitBytes = PayloadSizes.getOperationBytes(submit.operations());
-        services.memory.reserveWrite(submitBytes);
-        services.timers.scheduleTask(LEADERLESS_POLL_MILLIS, () -> {
-            services.memory.releaseWrite(submitBytes);
-            services.admission.addPostponed(-1);
+        memory.reserveWrite(submitBytes);
+        timers.scheduleTask(LEADERLESS_POLL_MILLIS, () -> {
+            memory.releaseWrite(submitBytes);
+            admission.addPostponed(-1);
             resumeSubmit(leader, caller, submit);
         });
     }
@@ -268,7 +285,7 @@ public final class TokenRequests {
     private void resumeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
         if (!leader.isServing()) {
             leader.requestRetry(caller, false);
-        } else if (services.timers.getNowMillis() < caller.deadlineMillis()) {
+        } else if (timers.getNowMillis() < caller.deadlineMillis()) {
             handleSubmit(leader, caller, submit);
         }
     }

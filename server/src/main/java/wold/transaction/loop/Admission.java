@@ -3,19 +3,29 @@ package wold.transaction.loop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
+import wold.ledger.LedgerPagePool;
 import wold.ledger.TokenLedger;
+import wold.load.AdmissionPolicy;
 import wold.load.AdmissionQueue;
+import wold.load.LoadControl;
 import wold.load.Refusal;
 import wold.raft.Replica;
+import wold.routing.Router;
 import wold.runtime.ByteBudget;
 import wold.runtime.LoopStorage;
+import wold.time.ClusterClock;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.RequestMemory;
+import wold.transaction.support.TransactionSettings;
 
 /** Passes the measurements of one loop's leaders to the {@link wold.load.AdmissionPolicy}, and their new writes to the queue. */
 public final class Admission {
@@ -25,7 +35,17 @@ public final class Admission {
     /** The time in which the transport and the gateway take a reply over into their own budgets. */
     private static final int REPLAY_CHARGE_MILLIS = 25;
 
-    private final LoopServices services;
+    private final Router router;
+    private final TimerWheel timers;
+    private final ClusterClock clusterClock;
+    private final LedgerPagePool ledgerPages;
+    private final LoadControl loadControl;
+    private final AdmissionPolicy policy;
+    private final RequestMemory memory;
+    private final MessageSender sender;
+    private final OutcomeCounters outcomes;
+    private final Supplier<TransactionSettings> settings;
+    private final LongSupplier clusterTime;
     private final LoopStorage storage;
     private final AdmissionQueue queue;
     private final Map<Integer, Long> fullUntilMillisByShard = new HashMap<>();
@@ -34,10 +54,32 @@ public final class Admission {
     private long refusedCount;
     private long reportedConflictCount;
 
-    Admission(LoopServices services, LoopStorage storage) {
-        this.services = services;
+    public Admission(
+            Router router,
+            TimerWheel timers,
+            ClusterClock clusterClock,
+            LedgerPagePool ledgerPages,
+            LoadControl loadControl,
+            AdmissionPolicy policy,
+            RequestMemory memory,
+            MessageSender sender,
+            OutcomeCounters outcomes,
+            Supplier<TransactionSettings> settings,
+            LongSupplier clusterTime,
+            LoopStorage storage) {
+        this.router = router;
+        this.timers = timers;
+        this.clusterClock = clusterClock;
+        this.ledgerPages = ledgerPages;
+        this.loadControl = loadControl;
+        this.policy = policy;
+        this.memory = memory;
+        this.sender = sender;
+        this.outcomes = outcomes;
+        this.settings = settings;
+        this.clusterTime = clusterTime;
         this.storage = storage;
-        queue = services.loadControl.getQueue();
+        queue = loadControl.getQueue();
     }
 
     /** Decides on a new write. With REFUSE, it has answered {@code caller}. With WAIT, call {@link #queueWrite}. */
@@ -50,30 +92,29 @@ public final class Admission {
             return decision;
         }
         Result refusal = createResult(Refusal.WRITE_QUEUE);
-        services.sender.sendMessage(
-                caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), refusal));
+        sender.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), refusal));
         return AdmissionQueue.Decision.REFUSE;
     }
 
     /** Runs {@code retry} when the write's wait ends. It must handle the request again, since the state has changed. */
     public void queueWrite(long costNanos, Runnable retry) {
         long byteCount = AdmissionQueue.estimateRetainedBytes(costNanos);
-        services.memory.getQueuedWriteBudget().addBytes(byteCount);
+        memory.getQueuedWriteBudget().addBytes(byteCount);
         queue.addWrite(costNanos, () -> {
-            services.memory.getQueuedWriteBudget().addBytes(-byteCount);
+            memory.getQueuedWriteBudget().addBytes(-byteCount);
             retry.run();
         });
     }
 
     /** Returns the refusal of a write that is stale, or for which the disk or the ledger has no space; otherwise null. */
     public @Nullable Result findRefusal(Caller caller, boolean lacksSpace) {
-        if (services.isStale(caller)) {
+        if (isStale(caller)) {
             return new Result.Refused(Result.Cause.STALE);
         }
-        Refusal refusal = services.policy.checkStorage(
+        Refusal refusal = policy.checkStorage(
                 lacksSpace ? LoopStorage.Pressure.DISK_FULL : LoopStorage.Pressure.NONE,
-                services.ledgerPages.getNodeUsedBytes(),
-                services.settings.maxLedgerBytes());
+                ledgerPages.getNodeUsedBytes(),
+                settings.get().maxLedgerBytes());
         return refusal == null ? null : createResult(refusal);
     }
 
@@ -86,8 +127,34 @@ public final class Admission {
                         || operations.stream().anyMatch(operation -> WritePrograms.hasAttributes(operation.program())));
     }
 
+    /** Returns whether the ledger may have expired an entry that it held when the request reached its gateway. */
+    public boolean isStale(Caller caller) {
+        // A ledger expires entries only after a round of replication, so the time of the last tick is recent enough.
+        long clusterMillis = clusterTime.getAsLong();
+        return clusterMillis - caller.clusterMillis() > settings.get().getMaxRequestAgeMillis()
+                || !clusterClock.canMeasureAge(
+                        caller.clusterMillis(), settings.get().getMaxRequestAgeMillis());
+    }
+
+    /** Returns whether an outcome may include {@code item}. */
+    public boolean canRecordItem(byte @Nullable [] item) {
+        return item == null || item.length <= TokenLedger.MAX_INLINE_BYTES || checkSpilledOutcome(item.length) == null;
+    }
+
+    /** Returns whether a reason may include an item or a message. */
+    public boolean canRecordDetail() {
+        return policy.checkReasonDetail(
+                        ledgerPages.getSpilledBytes(), settings.get().maxLedgerBytes())
+                == null;
+    }
+
+    public @Nullable Refusal checkSpilledOutcome(int byteCount) {
+        return policy.checkSpilledOutcome(
+                byteCount, ledgerPages.getSpilledBytes(), settings.get().maxLedgerBytes());
+    }
+
     public void recordFullShard(int shard) {
-        fullUntilMillisByShard.put(shard, services.timers.getNowMillis() + FULL_SHARD_MILLIS);
+        fullUntilMillisByShard.put(shard, timers.getNowMillis() + FULL_SHARD_MILLIS);
     }
 
     /** Returns whether an operation stores an item in a shard that has recently refused a vote for lack of space. */
@@ -95,8 +162,8 @@ public final class Admission {
         for (int index = 0; index < operations.size() && !fullUntilMillisByShard.isEmpty(); index++) {
             Operation operation = operations.get(index);
             Long fullUntilMillis = fullUntilMillisByShard.computeIfPresent(
-                    services.router.getRanges().getShardOfKey(operation.key()),
-                    (_, untilMillis) -> untilMillis > services.timers.getNowMillis() ? untilMillis : null);
+                    router.getRanges().getShardOfKey(operation.key()),
+                    (_, untilMillis) -> untilMillis > timers.getNowMillis() ? untilMillis : null);
             if (fullUntilMillis != null && WritePrograms.hasAttributes(operation.program())) {
                 return true;
             }
@@ -105,7 +172,7 @@ public final class Admission {
     }
 
     public @Nullable Refusal checkWriteMemory(long byteCount) {
-        return services.policy.checkWriteMemory(services.memory.getWriteBudget(byteCount));
+        return policy.checkWriteMemory(memory.getWriteBudget(byteCount));
     }
 
     /** Returns {@code outcome}, of which any number of small requests can ask for a copy, or else a refusal. */
@@ -114,29 +181,29 @@ public final class Admission {
         if (byteCount <= TokenLedger.MAX_INLINE_BYTES) {
             return outcome;
         }
-        Refusal refusal = services.policy.checkOutcomeRead(replayedBytes);
+        Refusal refusal = policy.checkOutcomeRead(replayedBytes);
         if (refusal != null) {
             return createResult(refusal);
         }
         replayedBytes += byteCount;
-        services.timers.scheduleTask(REPLAY_CHARGE_MILLIS, () -> replayedBytes -= byteCount);
+        timers.scheduleTask(REPLAY_CHARGE_MILLIS, () -> replayedBytes -= byteCount);
         return outcome;
     }
 
     public @Nullable Refusal checkVoteMemory(ByteBudget budget) {
-        return services.policy.checkVoteMemory(budget, services.memory.getOverdraftBytes(budget));
+        return policy.checkVoteMemory(budget, memory.getOverdraftBytes(budget));
     }
 
     /** Tells the gateway of {@code caller} how much of this node's load to refuse, if it must refuse any. */
     public void reportLevel(Caller caller) {
-        if (services.loadControl.isReportDue(caller.nodeId(), caller.loopIndex())) {
-            services.sender.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.LoadReport((int)
-                    (1000 * services.loadControl.getLevel())));
+        if (loadControl.isReportDue(caller.nodeId(), caller.loopIndex())) {
+            sender.sendMessage(
+                    caller.nodeId(), caller.loopIndex(), new Message.LoadReport((int) (1000 * loadControl.getLevel())));
         }
     }
 
     public @Nullable Refusal checkDiskRead() {
-        return services.policy.checkDiskRead(storage.getLoadDelayNanos(), services.settings.resendMillis());
+        return policy.checkDiskRead(storage.getLoadDelayNanos(), settings.get().resendMillis());
     }
 
     /** Counts writes that start, or with a negative {@code count}, writes that have their outcome. */
@@ -146,8 +213,8 @@ public final class Admission {
 
     /** Passes the coordinators' new conflicts to the queue. Runs on every tick. */
     public void reportConflicts() {
-        queue.addConflicts(services.outcomes.getConflictCount() - reportedConflictCount);
-        reportedConflictCount = services.outcomes.getConflictCount();
+        queue.addConflicts(outcomes.getConflictCount() - reportedConflictCount);
+        reportedConflictCount = outcomes.getConflictCount();
     }
 
     /** Counts writes that wait for the election of a participant. */
@@ -165,15 +232,15 @@ public final class Admission {
     }
 
     private @Nullable Refusal checkQueueEntry(Caller caller) {
-        long arrivalMillis = caller.deadlineMillis() - services.settings.requestTimeoutMillis();
-        return services.policy.checkQueueEntry(
-                services.timers.getNowMillis() - arrivalMillis, services.settings.clientTimeoutMillis());
+        long arrivalMillis = caller.deadlineMillis() - settings.get().requestTimeoutMillis();
+        return policy.checkQueueEntry(
+                timers.getNowMillis() - arrivalMillis, settings.get().clientTimeoutMillis());
     }
 
     private @Nullable Refusal checkQueueMemory(long costNanos) {
-        return services.policy.checkQueueMemory(
-                services.memory.getQueuedWriteBudget(),
-                AdmissionQueue.estimateRetainedBytes(costNanos) > services.memory.getSmallReadBytes());
+        return policy.checkQueueMemory(
+                memory.getQueuedWriteBudget(),
+                AdmissionQueue.estimateRetainedBytes(costNanos) > memory.getSmallReadBytes());
     }
 
     private Result createResult(Refusal refusal) {

@@ -26,10 +26,10 @@ public final class CommitWatches {
         }
     }
 
-    private final LoopServices services;
+    private final MessageSender sender;
 
-    CommitWatches(LoopServices services) {
-        this.services = services;
+    public CommitWatches(MessageSender sender) {
+        this.sender = sender;
     }
 
     /** Returns the replica's new list. */
@@ -79,7 +79,7 @@ public final class CommitWatches {
             return false;
         }
         if (replica.isCommitted(position.term(), position.index())) {
-            services.sender.sendMessage(
+            sender.sendMessage(
                     pending.gatewayId,
                     pending.watch.loopIndex(),
                     new Message.Watched(pending.watch.requestId(), position));

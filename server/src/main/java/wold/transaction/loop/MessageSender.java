@@ -11,7 +11,7 @@ public final class MessageSender {
     private final MessageCodec codec;
     private final Router router;
 
-    MessageSender(Outbox outbox, Router router) {
+    public MessageSender(Outbox outbox, Router router) {
         codec = new MessageCodec(outbox);
         this.router = router;
     }

@@ -18,7 +18,7 @@ public final class ResendPolicy {
     private final Supplier<TransactionSettings> settings;
     private final Long2LongHashMap rejectionMillisByShard = new Long2LongHashMap(-1);
 
-    ResendPolicy(Router router, TimerWheel timers, Supplier<TransactionSettings> settings) {
+    public ResendPolicy(Router router, TimerWheel timers, Supplier<TransactionSettings> settings) {
         this.router = router;
         this.timers = timers;
         this.settings = settings;

@@ -2,6 +2,9 @@ package wold.transaction.loop;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.Message;
 
 /**
@@ -15,19 +18,33 @@ public final class WatermarkExchange {
     /** More than the four rounds in which a watermark travels from one group to another. */
     private static final int ROUNDS_PER_REQUEST = 10;
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final TimerWheel timers;
+    private final Watermarks watermarks;
+    private final MessageSender sender;
     private final BitSet ledShards;
     private int remainingRoundCount;
 
-    WatermarkExchange(LoopServices services, BitSet ledShards) {
-        this.services = services;
+    WatermarkExchange(
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            Watermarks watermarks,
+            MessageSender sender,
+            BitSet ledShards) {
+        this.context = context;
+        this.router = router;
+        this.timers = timers;
+        this.watermarks = watermarks;
+        this.sender = sender;
         this.ledShards = ledShards;
     }
 
     /** An idle loop exchanges nothing. */
     void requestRounds() {
         if (remainingRoundCount == 0) {
-            services.timers.repeatUntil(INTERVAL_MILLIS, this::sendReport);
+            timers.repeatUntil(INTERVAL_MILLIS, this::sendReport);
         }
         remainingRoundCount = ROUNDS_PER_REQUEST;
     }
@@ -35,13 +52,10 @@ public final class WatermarkExchange {
     public void answerReport(int senderId, int collectorShard, int senderLoopIndex) {
         if (ledShards.get(collectorShard)) {
             requestRounds();
-            services.sender.sendMessage(
-                    senderId, senderLoopIndex, services.watermarks.createReport(streamAllShards(), null));
+            sender.sendMessage(senderId, senderLoopIndex, watermarks.createReport(streamAllShards(), null));
         } else {
-            services.sender.sendMessage(
-                    senderId,
-                    senderLoopIndex,
-                    new Message.NotLeader(collectorShard, services.router.getTarget(collectorShard)));
+            sender.sendMessage(
+                    senderId, senderLoopIndex, new Message.NotLeader(collectorShard, router.getTarget(collectorShard)));
         }
     }
 
@@ -50,15 +64,14 @@ public final class WatermarkExchange {
         int firstShard = ledShards.nextSetBit(0);
         if (firstShard > 0) {
             boolean isCollector = ledShards.stream().anyMatch(shard -> shard % GROUP_SHARD_COUNT == 0);
-            services.sender.sendToShard(
+            sender.sendToShard(
                     isCollector ? 0 : firstShard - firstShard % GROUP_SHARD_COUNT,
-                    services.watermarks.createReport(
-                            isCollector ? streamAllShards() : ledShards.stream(), services.context.loopIndex()));
+                    watermarks.createReport(isCollector ? streamAllShards() : ledShards.stream(), context.loopIndex()));
         }
         return --remainingRoundCount == 0;
     }
 
     private IntStream streamAllShards() {
-        return IntStream.range(0, services.router.getRanges().getGroupCount());
+        return IntStream.range(0, router.getRanges().getGroupCount());
     }
 }

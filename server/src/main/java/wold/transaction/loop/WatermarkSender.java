@@ -3,7 +3,10 @@ package wold.transaction.loop;
 import java.util.BitSet;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.IntHashSet;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
+import wold.time.TimerWheel;
 
 /**
  * Sends the {@link Watermarks} of a loop's leaders to the nodes that wait for them, directly unless the cluster
@@ -20,14 +23,30 @@ public final class WatermarkSender {
 
     public final WatermarkExchange exchange;
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final TimerWheel timers;
+    private final Watermarks watermarks;
+    private final MessageSender sender;
+    private final NodeHooks hooks;
     private final BitSet ledShards = new BitSet();
     private final IntArrayQueue waitingNodeIds = new IntArrayQueue(PeerStatus.NO_NODE);
     private final IntHashSet waitingNodeIdSet = new IntHashSet();
 
-    WatermarkSender(LoopServices services) {
-        this.services = services;
-        exchange = new WatermarkExchange(services, ledShards);
+    public WatermarkSender(
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            Watermarks watermarks,
+            MessageSender sender,
+            NodeHooks hooks) {
+        this.context = context;
+        this.router = router;
+        this.timers = timers;
+        this.watermarks = watermarks;
+        this.sender = sender;
+        this.hooks = hooks;
+        exchange = new WatermarkExchange(context, router, timers, watermarks, sender, ledShards);
     }
 
     public void setLeading(int shard, boolean isLeading) {
@@ -39,13 +58,11 @@ public final class WatermarkSender {
     }
 
     public void queueReport(int nodeId) {
-        if (services.hasRelays && services.router.getRanges().getDataShardCount() <= MAX_EXCHANGE_SHARD_COUNT) {
+        if (hooks.hasRelays && router.getRanges().getDataShardCount() <= MAX_EXCHANGE_SHARD_COUNT) {
             exchange.requestRounds();
-        } else if (nodeId != services.context.nodeId()
-                && nodeId != PeerStatus.NO_NODE
-                && waitingNodeIdSet.add(nodeId)) {
+        } else if (nodeId != context.nodeId() && nodeId != PeerStatus.NO_NODE && waitingNodeIdSet.add(nodeId)) {
             if (waitingNodeIds.isEmpty()) {
-                services.timers.repeatUntil(INTERVAL_MILLIS, this::sendReports);
+                timers.repeatUntil(INTERVAL_MILLIS, this::sendReports);
             }
             waitingNodeIds.addInt(nodeId);
         }
@@ -53,11 +70,11 @@ public final class WatermarkSender {
 
     /** Returns whether no node waits any more. */
     private boolean sendReports() {
-        var report = services.watermarks.createReport(ledShards.stream(), null);
+        var report = watermarks.createReport(ledShards.stream(), null);
         for (int count = 0; count < MAX_REPORTS_PER_INTERVAL && !waitingNodeIds.isEmpty(); count++) {
             int nodeId = waitingNodeIds.pollInt();
             waitingNodeIdSet.remove(nodeId);
-            services.sender.sendMessage(nodeId, services.context.loopIndex(), report);
+            sender.sendMessage(nodeId, context.loopIndex(), report);
         }
         return waitingNodeIds.isEmpty();
     }

@@ -4,15 +4,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * The selections of multi-shard reads between their two passes, on one leader in one term. A selection that is
@@ -65,7 +68,9 @@ public final class CollectedReads {
 
     private record WaitingPage(Request.Range range, boolean isStarving) {}
 
-    private final LoopServices services;
+    private final TimerWheel timers;
+    private final Supplier<TransactionSettings> settings;
+    private final LongSupplier clusterTime;
     private final ArrayDeque<PostponedWrite> postponedPrepares = new ArrayDeque<>();
     private final ArrayDeque<PostponedWrite> postponedPlainWrites = new ArrayDeque<>();
     private final ArrayDeque<PostponedWrite> preparesAfterPages = new ArrayDeque<>();
@@ -76,12 +81,14 @@ public final class CollectedReads {
 
     private long highestEvictedIndex = -1;
 
-    public CollectedReads(LoopServices services) {
-        this.services = services;
+    public CollectedReads(TimerWheel timers, Supplier<TransactionSettings> settings, LongSupplier clusterTime) {
+        this.timers = timers;
+        this.settings = settings;
+        this.clusterTime = clusterTime;
     }
 
     public void addRead(CollectedRead read) {
-        read.collectedMillis = services.timers.getNowMillis();
+        read.collectedMillis = timers.getNowMillis();
         if (reads.size() == MAX_READ_COUNT) {
             highestEvictedIndex = reads.removeFirst().position.index();
         }
@@ -132,7 +139,7 @@ public final class CollectedReads {
         waitingPages.add(page);
         return () -> {
             waitingPages.remove(page);
-            resumeQueue(preparesAfterPages, services.timers.getNowMillis());
+            resumeQueue(preparesAfterPages, timers.getNowMillis());
         };
     }
 
@@ -150,7 +157,7 @@ public final class CollectedReads {
 
     void postponeForPage(Message.Prepare prepare, Runnable resume) {
         postponeWrite(
-                preparesAfterPages, services.settings.markWaitMillis(), () -> wouldFailStarvingPage(prepare), resume);
+                preparesAfterPages, settings.get().markWaitMillis(), () -> wouldFailStarvingPage(prepare), resume);
     }
 
     /** Returns whether a new vote should be reported only when it is durable. Its writer never waits for the read. */
@@ -211,7 +218,7 @@ public final class CollectedReads {
     }
 
     private boolean expectsSecondPass(Predicate<CollectedRead> filter) {
-        long oldestMillis = services.timers.getNowMillis() - services.settings.markWaitMillis();
+        long oldestMillis = timers.getNowMillis() - settings.get().markWaitMillis();
         for (CollectedRead read : reads) {
             if (!read.validated && read.collectedMillis >= oldestMillis && filter.test(read)) {
                 return true;
@@ -222,12 +229,11 @@ public final class CollectedReads {
 
     public void postponePrepare(Message.Prepare finalPrepare, Runnable resume) {
         postponeWrite(
-                postponedPrepares, services.settings.markWaitMillis() / 2, () -> wouldFailRead(finalPrepare), resume);
+                postponedPrepares, settings.get().markWaitMillis() / 2, () -> wouldFailRead(finalPrepare), resume);
     }
 
     void postponePlainWrite(byte[] key, Runnable resume) {
-        postponeWrite(
-                postponedPlainWrites, services.settings.markWaitMillis(), () -> wouldFailRepeatedRead(key), resume);
+        postponeWrite(postponedPlainWrites, settings.get().markWaitMillis(), () -> wouldFailRepeatedRead(key), resume);
     }
 
     /**
@@ -236,11 +242,11 @@ public final class CollectedReads {
      */
     private void postponeWrite(
             ArrayDeque<PostponedWrite> queue, int periodMillis, BooleanSupplier wouldFailRead, Runnable resume) {
-        int maxDelayMillis = periodMillis - Math.floorMod(services.getClusterMillis(), periodMillis);
-        long deadlineMillis = services.timers.getNowMillis() + maxDelayMillis;
+        int maxDelayMillis = periodMillis - Math.floorMod(clusterTime.getAsLong(), periodMillis);
+        long deadlineMillis = timers.getNowMillis() + maxDelayMillis;
         queue.add(new PostponedWrite(wouldFailRead, deadlineMillis, resume));
         // The timer can run a few milliseconds before deadlineMillis.
-        services.timers.scheduleTask(maxDelayMillis, () -> resumeQueue(queue, deadlineMillis));
+        timers.scheduleTask(maxDelayMillis, () -> resumeQueue(queue, deadlineMillis));
     }
 
     /** Resumes, in arrival order, the writes that would fail no read or whose deadline is at most {@code dueMillis}. */

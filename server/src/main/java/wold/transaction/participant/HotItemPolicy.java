@@ -6,28 +6,50 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
+import wold.runtime.LoopContext;
+import wold.transaction.contention.ConflictModes;
+import wold.transaction.contention.ContentionTracker;
 import wold.transaction.contention.ContentionTracker.Contention;
+import wold.transaction.contention.DeferredPrepares;
 import wold.transaction.contention.ItemKey;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.BatchClock;
+import wold.transaction.support.RequestMemory;
 
 /**
  * A participant's choices for contended items: when to vote later, and when a rejected writer should retry. No safety
  * rule depends on them.
  */
-final class HotItemPolicy {
-    private final LoopServices services;
+public final class HotItemPolicy {
+    private final LoopContext context;
+    private final BatchClock markClock;
+    private final ContentionTracker contention;
+    private final DeferredPrepares deferrals;
+    private final RequestMemory memory;
+    private final ConflictModes conflictModes;
     private final TailItems items;
     /** For how long the Prepare that is being evaluated was deferred. */
     private double deferralMillis;
 
-    HotItemPolicy(LoopServices services, TailItems items) {
-        this.services = services;
+    public HotItemPolicy(
+            LoopContext context,
+            BatchClock markClock,
+            ContentionTracker contention,
+            DeferredPrepares deferrals,
+            RequestMemory memory,
+            ConflictModes conflictModes,
+            TailItems items) {
+        this.context = context;
+        this.markClock = markClock;
+        this.contention = contention;
+        this.deferrals = deferrals;
+        this.memory = memory;
+        this.conflictModes = conflictModes;
         this.items = items;
     }
 
@@ -35,8 +57,7 @@ final class HotItemPolicy {
     Contention findFirstHotItem(Message.Prepare prepare) {
         Contention hotItem = null;
         for (int index = 0; hotItem == null && index < prepare.operations().size(); index++) {
-            hotItem = services.contention.findHotItem(
-                    prepare.operations().get(index).key());
+            hotItem = contention.findHotItem(prepare.operations().get(index).key());
         }
         return hotItem;
     }
@@ -49,8 +70,8 @@ final class HotItemPolicy {
         int weight = 0;
 
         for (Operation operation : prepare.operations()) {
-            Contention hotItem = services.contention.findHotItem(operation.key());
-            if (hotItem != null && services.conflictModes.isPipelined(operation.key())) {
+            Contention hotItem = contention.findHotItem(operation.key());
+            if (hotItem != null && conflictModes.isPipelined(operation.key())) {
                 weight = Math.max(weight, hotItem.pipelined.countRequest(WritePrograms.isWrite(operation.program())));
             }
         }
@@ -65,23 +86,23 @@ final class HotItemPolicy {
         if (operation == null) {
             return false;
         }
-        Contention hotItem = Objects.requireNonNull(services.contention.findHotItem(operation.key()));
+        Contention hotItem = Objects.requireNonNull(contention.findHotItem(operation.key()));
         Mark mark = items.findConflictingMark(leader, operation);
-        long delayNanos = services.contention.computeDeferralNanos(
+        long delayNanos = contention.computeDeferralNanos(
                 hotItem, prepare.writerId(), mark == null ? OptionalLong.empty() : OptionalLong.of(mark.createdNanos));
         int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
-        if (delayNanos == 0 || services.memory.getWriteBudget(requestBytes).isExhausted()) {
+        if (delayNanos == 0 || memory.getWriteBudget(requestBytes).isExhausted()) {
             return false;
         }
-        services.memory.reserveWrite(requestBytes);
-        long arrivalNanos = services.markClock.getNanos();
-        services.deferrals.addPrepare(delayNanos, services.contention.hasBacklog(hotItem, delayNanos), () -> {
-            services.memory.releaseWrite(requestBytes);
-            deferralMillis = (services.markClock.getNanos() - arrivalNanos) / 1e6;
+        memory.reserveWrite(requestBytes);
+        long arrivalNanos = markClock.getNanos();
+        deferrals.addPrepare(delayNanos, contention.hasBacklog(hotItem, delayNanos), () -> {
+            memory.releaseWrite(requestBytes);
+            deferralMillis = (markClock.getNanos() - arrivalNanos) / 1e6;
             evaluate.run();
             deferralMillis = 0;
         });
-        services.reachFaultPoint("participant.afterDeferral");
+        context.reachFaultPoint("participant.afterDeferral");
         return true;
     }
 
@@ -95,7 +116,7 @@ final class HotItemPolicy {
         List<Operation> operations = prepare.operations();
         for (int index = 0; prepare.kind() == Message.Prepare.Kind.FIRST && index < operations.size(); index++) {
             byte[] key = operations.get(index).key();
-            if (services.contention.findHotItem(key) != null && !services.conflictModes.isPipelined(key)) {
+            if (contention.findHotItem(key) != null && !conflictModes.isPipelined(key)) {
                 return operations.get(index);
             }
         }
@@ -106,11 +127,11 @@ final class HotItemPolicy {
     void recordVote(Vote vote, Message.Prepare prepare) {
         if (vote.isPending() && awaitsConditionalCommit(vote, prepare)) {
             Contention markedItem = Objects.requireNonNull(vote.hotItem);
-            vote.leader.awaitCommit(vote.index, services.contention.trackMark(markedItem, vote.createdNanos));
+            vote.leader.awaitCommit(vote.index, contention.trackMark(markedItem, vote.createdNanos));
         }
         if (vote.hotItem != null && vote.isPending()) {
-            services.contention.requestPriority(vote.leader.shard, vote.hotItem);
-            services.reachFaultPoint("participant.afterPriorityRequest");
+            contention.requestPriority(vote.leader.shard, vote.hotItem);
+            context.reachFaultPoint("participant.afterPriorityRequest");
         }
         for (int index = 0; index < vote.reasons.size(); index++) {
             if (vote.reasons.get(index).code() == Reason.Code.CONFLICT) {
@@ -126,10 +147,10 @@ final class HotItemPolicy {
             }
         }
         for (int index = 0; vote.installedAtOnce && index < prepare.operations().size(); index++) {
-            Contention hotItem = services.contention.findHotItem(
-                    prepare.operations().get(index).key());
+            Contention hotItem =
+                    contention.findHotItem(prepare.operations().get(index).key());
             if (hotItem != null && !vote.leader.isCommitted(hotItem.pipelined.replaceFinalVoteIndex(vote.index))) {
-                services.contention.recordAvoidedConflict(hotItem);
+                contention.recordAvoidedConflict(hotItem);
             }
         }
     }
@@ -160,26 +181,25 @@ final class HotItemPolicy {
         var key = new ItemKey(operation.key());
         // A reservation rejects an operation without a mark.
         Mark mark = items.findConflictingMark(leader, operation);
-        long markNanos = mark == null ? services.markClock.getNanos() : mark.createdNanos;
-        boolean needsSlot = !services.conflictModes.isPipelined(operation.key());
+        long markNanos = mark == null ? markClock.getNanos() : mark.createdNanos;
+        boolean needsSlot = !conflictModes.isPipelined(operation.key());
         if (!needsSlot && WritePrograms.isWrite(operation.program())) {
             needsSlot = writer.marksPipelinedItems;
             if (items.hasSharedMark(leader, operation.key())) {
-                services.contention.reserveForWriter(key, writer.retryLatencyMillis);
-                services.reachFaultPoint("participant.afterReservation");
+                contention.reserveForWriter(key, writer.retryLatencyMillis);
+                context.reachFaultPoint("participant.afterReservation");
             }
         }
         return needsSlot
-                ? services.contention.assignSlot(
+                ? contention.assignSlot(
                         key, markNanos, writer.retryLatencyMillis, writer.id, writer.deferralMillis, writer.hotItem)
-                : services.contention.planRetryAfterMark(key, markNanos);
+                : contention.planRetryAfterMark(key, markNanos);
     }
 
     /** A writer that overlaps another on an item of an exclusive table is rejected at once, not one round trip later. */
     private boolean hasExclusiveConflict(ShardLeader leader, Message.Prepare prepare) {
         for (Operation operation : prepare.operations()) {
-            if (!services.conflictModes.isPipelined(operation.key())
-                    && items.findConflictingMark(leader, operation) != null) {
+            if (!conflictModes.isPipelined(operation.key()) && items.findConflictingMark(leader, operation) != null) {
                 return true;
             }
         }

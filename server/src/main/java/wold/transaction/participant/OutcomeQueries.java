@@ -5,19 +5,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.MessageSender;
+import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.BatchClock;
+import wold.transaction.support.RequestMemory;
 
 /**
  * A client can have an outcome, and its next write can arrive, before Resolve has cleared the marks. So a conflict with
  * such a mark is reported only after one query, which is not resent, has not resolved the mark. No safety rule depends
  * on this.
  */
-final class OutcomeQueries {
+public final class OutcomeQueries {
     /** Covers the coordinator's round trip to a gateway in another site. */
     private static final int TIMEOUT_MILLIS = 100;
 
@@ -32,24 +39,47 @@ final class OutcomeQueries {
         private @Nullable Integer silentCoordinatorId;
     }
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final TimerWheel timers;
+    private final BatchClock markClock;
+    private final Admission admission;
+    private final Watermarks watermarks;
+    private final RequestMemory memory;
+    private final MessageSender sender;
     private final TailItems items;
 
     /** Set while a writer is evaluated after all its queries have ended. */
     private boolean isRetrying;
 
-    OutcomeQueries(LoopServices services, TailItems items) {
-        this.services = services;
+    public OutcomeQueries(
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            BatchClock markClock,
+            Admission admission,
+            Watermarks watermarks,
+            RequestMemory memory,
+            MessageSender sender,
+            TailItems items) {
+        this.context = context;
+        this.router = router;
+        this.timers = timers;
+        this.markClock = markClock;
+        this.admission = admission;
+        this.watermarks = watermarks;
+        this.memory = memory;
+        this.sender = sender;
         this.items = items;
     }
 
     /** Returns a lower bound of the delay on the path between this node, {@code coordinatorId} and {@code gatewayId}, if any. */
     long computePathDelayNanos(int coordinatorId, int gatewayId) {
-        long coordinatorNanos = services.router.getSiteDelayNanos(coordinatorId);
+        long coordinatorNanos = router.getSiteDelayNanos(coordinatorId);
         // The triangle inequality bounds the delay between the two other nodes.
         return gatewayId == PeerStatus.NO_NODE
                 ? coordinatorNanos
-                : coordinatorNanos + Math.abs(services.router.getSiteDelayNanos(gatewayId) - coordinatorNanos);
+                : coordinatorNanos + Math.abs(router.getSiteDelayNanos(gatewayId) - coordinatorNanos);
     }
 
     /**
@@ -61,20 +91,20 @@ final class OutcomeQueries {
         if (isRetrying) {
             return false;
         }
-        long sendNanos = services.markClock.getNanos() - minAgeNanos;
+        long sendNanos = markClock.getNanos() - minAgeNanos;
         List<Vote> votes = listQueriedVotes(leader, operations, sendNanos);
         if (votes.isEmpty()) {
             return false;
         }
         int requestBytes = PayloadSizes.getOperationBytes(operations);
-        if (services.admission.checkVoteMemory(services.memory.getWriteBudget(requestBytes)) != null) {
+        if (admission.checkVoteMemory(memory.getWriteBudget(requestBytes)) != null) {
             return false;
         }
-        services.memory.reserveWrite(requestBytes);
+        memory.reserveWrite(requestBytes);
         int[] unansweredCount = {votes.size()};
         Runnable answerHandler = () -> {
             if (--unansweredCount[0] == 0) {
-                services.memory.releaseWrite(requestBytes);
+                memory.releaseWrite(requestBytes);
                 isRetrying = true;
                 retry.run();
                 isRetrying = false;
@@ -89,11 +119,11 @@ final class OutcomeQueries {
     private void queryVote(Vote vote, long sendNanos, Runnable answerHandler) {
         State state = vote.queries == null ? createState(vote) : vote.queries;
         var query = new Message.OutcomeQuery(
-                vote.getAttempt(), vote.getId(), ++state.lastQueryId, services.markClock.getNanos() - sendNanos);
-        int coordinatorId = services.sender.sendToShard(vote.attemptShard, query);
+                vote.getAttempt(), vote.getId(), ++state.lastQueryId, markClock.getNanos() - sendNanos);
+        int coordinatorId = sender.sendToShard(vote.attemptShard, query);
         state.writers.add(new Writer(query.queryId(), answerHandler));
-        long roundTripMillis = 2 * services.router.getSiteDelayNanos(coordinatorId) / 1_000_000;
-        services.timers.scheduleTask(roundTripMillis + TIMEOUT_MILLIS, () -> {
+        long roundTripMillis = 2 * router.getSiteDelayNanos(coordinatorId) / 1_000_000;
+        timers.scheduleTask(roundTripMillis + TIMEOUT_MILLIS, () -> {
             if (hasWriter(state, query.queryId())) {
                 state.silentCoordinatorId = coordinatorId;
                 resumeWriters(state, state.lastQueryId);
@@ -112,7 +142,7 @@ final class OutcomeQueries {
     private State createState(Vote vote) {
         var state = new State();
         vote.queries = state;
-        Runnable resume = () -> services.context.executor().execute(() -> resumeWriters(state, state.lastQueryId));
+        Runnable resume = () -> context.executor().execute(() -> resumeWriters(state, state.lastQueryId));
         if (vote.isPending()) {
             vote.addReader(resume);
         } else {
@@ -147,23 +177,22 @@ final class OutcomeQueries {
 
     private boolean needsQuery(Vote vote, long sendNanos) {
         return (vote.queries == null
-                        || !Objects.equals(
-                                vote.queries.silentCoordinatorId, services.router.getTarget(vote.attemptShard)))
+                        || !Objects.equals(vote.queries.silentCoordinatorId, router.getTarget(vote.attemptShard)))
                 && mayBeReportedBy(vote, sendNanos)
                 && !hasCoordinatorFailed(vote);
     }
 
     /** A planned transfer also leaves the shard leaderless, but its previous leader is not suspected. */
     private boolean hasCoordinatorFailed(Vote vote) {
-        return services.router.isLeaderless(vote.attemptShard) && services.router.isSuspected(vote.coordinatorId);
+        return router.isLeaderless(vote.attemptShard) && router.isSuspected(vote.coordinatorId);
     }
 
     /** An outcome needs the durable report of the vote at the coordinator, or a notice with its tentative one at the gateway. */
     private boolean mayBeReportedBy(Vote vote, long sendNanos) {
         // A new vote for a decided attempt answers a delayed copy of its Prepare.
         return vote.term < vote.leader.term
-                || vote.isAttemptDecided(services.watermarks)
-                || sendNanos - services.router.getSiteDelayNanos(vote.coordinatorId) >= vote.durableReportNanos
+                || vote.isAttemptDecided(watermarks)
+                || sendNanos - router.getSiteDelayNanos(vote.coordinatorId) >= vote.durableReportNanos
                 || (vote.noticeNodeId != PeerStatus.NO_NODE
                         && vote.reportedTentative
                         && sendNanos - computePathDelayNanos(vote.coordinatorId, vote.noticeNodeId)

@@ -2,8 +2,10 @@ package wold.transaction.participant;
 
 import java.util.List;
 import wold.codec.ByteReader;
+import wold.runtime.LoopContext;
 import wold.time.TimestampClock;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemChange;
@@ -13,26 +15,46 @@ import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
+import wold.transaction.support.BatchClock;
+import wold.transaction.support.RequestMemory;
 
 /**
  * A leader's role as the owner of items. It fences deposed coordinators, and passes the other messages to {@link Voter}
  * and {@link VoteResolver}. It never releases a vote on its own timer.
  */
 public final class Participant {
-    private final LoopServices services;
+    private final LoopContext context;
+    private final BatchClock markClock;
+    private final Admission admission;
+    private final RequestMemory memory;
+    private final MessageSender sender;
     private final TailItems items;
     private final Voter voter;
     private final VoteResolver resolver;
     private final VoteSweeper sweeper;
     private final OutcomeQueries outcomeQueries;
 
-    public Participant(LoopServices services, TailItems items, VoteReporter reporter) {
-        this.services = services;
+    public Participant(
+            LoopContext context,
+            BatchClock markClock,
+            Admission admission,
+            RequestMemory memory,
+            MessageSender sender,
+            TailItems items,
+            VoteResolver resolver,
+            Voter voter,
+            VoteSweeper sweeper,
+            OutcomeQueries outcomeQueries) {
+        this.context = context;
+        this.markClock = markClock;
+        this.admission = admission;
+        this.memory = memory;
+        this.sender = sender;
         this.items = items;
-        resolver = new VoteResolver(services, items);
-        voter = new Voter(services, items, reporter, resolver, new HotItemPolicy(services, items));
-        sweeper = new VoteSweeper(services, items);
-        outcomeQueries = new OutcomeQueries(services, items);
+        this.resolver = resolver;
+        this.voter = voter;
+        this.sweeper = sweeper;
+        this.outcomeQueries = outcomeQueries;
     }
 
     public VoteSweeper getSweeper() {
@@ -40,7 +62,7 @@ public final class Participant {
     }
 
     public void recoverVotes(ShardLeader leader) {
-        long nowNanos = services.markClock.getNanos();
+        long nowNanos = markClock.getNanos();
         for (ShardState.StoredVote stored : leader.state.listVotes()) {
             Vote vote = new Vote(
                     leader,
@@ -86,9 +108,9 @@ public final class Participant {
     /** A new vote waits for a starving page, because it could become durable before a distant coordinator answers. */
     private void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
         if (!ownsOperations(leader, prepare.operations()) && VoteTable.findVote(leader, prepare.attempt()) == null) {
-            services.sender.sendMessage(
+            sender.sendMessage(
                     senderId, prepare.attempt().shard(), new Message.RangeRefusal(prepare.attempt(), leader.shard));
-            services.reachFaultPoint("participant.afterRangeRefusal");
+            context.reachFaultPoint("participant.afterRangeRefusal");
             return;
         }
         CollectedReads reads = leader.collectedReads;
@@ -96,10 +118,10 @@ public final class Participant {
                 && reads.wouldFailStarvingPage(prepare)
                 && VoteTable.findVote(leader, prepare.attempt()) == null) {
             int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
-            if (services.admission.checkVoteMemory(services.memory.getWriteBudget(requestBytes)) == null) {
-                services.memory.reserveWrite(requestBytes);
+            if (admission.checkVoteMemory(memory.getWriteBudget(requestBytes)) == null) {
+                memory.reserveWrite(requestBytes);
                 reads.postponeForPage(prepare, () -> {
-                    services.memory.releaseWrite(requestBytes);
+                    memory.releaseWrite(requestBytes);
                     if (leader.isServing() && !leader.isFenced(prepare.attempt().shard(), prepare.senderTerm())) {
                         voter.handlePrepare(leader, senderId, prepare);
                     }
@@ -124,7 +146,7 @@ public final class Participant {
         // Appended for every query: its commit also proves that this leader was current when it looked for the vote.
         leader.appendCommand(new Command.Fence(attempt.shard(), query.senderTerm()), true);
         leader.addFence(attempt.shard(), query.senderTerm());
-        services.reachFaultPoint("participant.afterFenceAppended");
+        context.reachFaultPoint("participant.afterFenceAppended");
         Vote vote = VoteTable.findVote(leader, attempt);
         var answer = vote == null
                 ? new Message.QueryAnswer(
@@ -149,6 +171,6 @@ public final class Participant {
                         leader.getEpoch(vote.index),
                         vote.timestamp,
                         vote.recordCount);
-        leader.awaitCommit(() -> services.sender.sendMessage(senderId, attempt.shard(), answer));
+        leader.awaitCommit(() -> sender.sendMessage(senderId, attempt.shard(), answer));
     }
 }

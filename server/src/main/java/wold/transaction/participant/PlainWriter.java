@@ -4,13 +4,16 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.ledger.LedgerEntry;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
-import wold.transaction.loop.LoopServices;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
+import wold.transaction.loop.Admission;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
@@ -23,6 +26,7 @@ import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.TailTokens;
+import wold.transaction.support.RequestMemory;
 
 /** Writes one item in one log entry, without a mark. */
 public final class PlainWriter {
@@ -30,7 +34,11 @@ public final class PlainWriter {
     /** No cancellation, because it is not recorded: another transmission with the same request id can apply. */
     private static final Result THROTTLED = new Result.Refused(Refusal.OUTCOME_STORAGE);
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final Admission admission;
+    private final RequestMemory memory;
+    private final ByteWriter scratch;
     private final TailItems items;
     private final WriteSetEvaluator writeSets;
     private final TailTokens tokens;
@@ -38,14 +46,27 @@ public final class PlainWriter {
     private final OutcomeQueries outcomeQueries;
     private final WriteEvaluator evaluator = new WriteEvaluator();
 
-    public PlainWriter(LoopServices services, TailItems items, TailTokens tokens) {
-        this.services = services;
-
+    public PlainWriter(
+            LoopContext context,
+            Router router,
+            Admission admission,
+            RequestMemory memory,
+            ByteWriter scratch,
+            TailItems items,
+            TailTokens tokens,
+            WriteSetEvaluator writeSets,
+            HotItemPolicy hotItems,
+            OutcomeQueries outcomeQueries) {
+        this.context = context;
+        this.router = router;
+        this.admission = admission;
+        this.memory = memory;
+        this.scratch = scratch;
         this.items = items;
         this.tokens = tokens;
-        writeSets = new WriteSetEvaluator(services, items);
-        hotItems = new HotItemPolicy(services, items);
-        outcomeQueries = new OutcomeQueries(services, items);
+        this.writeSets = writeSets;
+        this.hotItems = hotItems;
+        this.outcomeQueries = outcomeQueries;
     }
 
     public void handleWrite(ShardLeader leader, Caller caller, Request.Write write) {
@@ -55,14 +76,14 @@ public final class PlainWriter {
             return;
         }
         int requestBytes = PayloadSizes.getOperationBytes(List.of(write.operation()));
-        if (services.admission.checkWriteMemory(requestBytes) != null) {
+        if (admission.checkWriteMemory(requestBytes) != null) {
             // Only a write that the ledger lacks may be refused.
             evaluateWrite(leader, caller, write);
             return;
         }
-        services.memory.reserveWrite(requestBytes);
+        memory.reserveWrite(requestBytes);
         reads.postponePlainWrite(write.operation().key(), () -> {
-            services.memory.releaseWrite(requestBytes);
+            memory.releaseWrite(requestBytes);
             resumeWrite(leader, caller, write);
         });
     }
@@ -141,7 +162,7 @@ public final class PlainWriter {
         if (!canAppend(leader, caller, write)) {
             return;
         }
-        if (leader.shard != services.router.getRanges().getMetadataShard() && !admitWrite(leader, caller, write)) {
+        if (leader.shard != router.getRanges().getMetadataShard() && !admitWrite(leader, caller, write)) {
             return;
         }
         if (refuseWithoutMemory(leader, caller, writeSets.getKnownBytes(leader, operation))) {
@@ -161,7 +182,7 @@ public final class PlainWriter {
                 && outcomeQueries.queryConflict(
                         leader,
                         List.of(operation),
-                        services.router.getSiteDelayNanos(caller.nodeId()),
+                        router.getSiteDelayNanos(caller.nodeId()),
                         () -> resumeWrite(leader, caller, write));
         if (!isWaiting
                 && !refuseWithoutMemory(
@@ -262,25 +283,25 @@ public final class PlainWriter {
 
     private @Nullable Result findRefusal(ShardLeader leader, Caller caller, Request.Write write) {
         // An operator must be able to add nodes to an overloaded or full cluster.
-        if (leader.shard == services.router.getRanges().getMetadataShard() && !services.isStale(caller)) {
+        if (leader.shard == router.getRanges().getMetadataShard() && !admission.isStale(caller)) {
             return null;
         }
-        return services.admission.findRefusal(caller, leader.lacksSpace(List.of(write.operation())));
+        return admission.findRefusal(caller, leader.lacksSpace(List.of(write.operation())));
     }
 
     /** Returns false if the write was queued or refused. */
     private boolean admitWrite(ShardLeader leader, Caller caller, Request.Write write) {
         long costNanos = AdmissionQueue.estimateCostNanos(1, write.operation().program().length);
-        AdmissionQueue.Decision decision = services.admission.admitWrite(caller, costNanos);
+        AdmissionQueue.Decision decision = admission.admitWrite(caller, costNanos);
         if (decision == AdmissionQueue.Decision.WAIT) {
-            services.admission.queueWrite(costNanos, () -> resumeWrite(leader, caller, write));
+            admission.queueWrite(costNanos, () -> resumeWrite(leader, caller, write));
         }
         return decision == AdmissionQueue.Decision.START;
     }
 
     private void releaseWrites(ShardLeader leader, int count) {
         leader.uncommittedWriteCount -= count;
-        services.admission.addUndecided(-count);
+        admission.addUndecided(-count);
     }
 
     /** A rejected write is appended too: the commit confirms this leader, and a delayed duplicate stays rejected. */
@@ -303,13 +324,13 @@ public final class PlainWriter {
                 : createResult(write.operation().program(), effect.oldItem(), change.value());
         if (ledgerKey != null
                 && result instanceof Result.Written(byte[] oldItem, byte[] newItem, var _)
-                && !TailTokens.canRecordItem(services, oldItem != null ? oldItem : newItem)) {
+                && !admission.canRecordItem(oldItem != null ? oldItem : newItem)) {
             leader.sendReply(caller, THROTTLED);
             return;
         }
         byte[] changes = change == null
                 ? ItemChange.NO_CHANGES
-                : writeSet.writeChanges(services.scratch.truncate(0)).toByteArray();
+                : writeSet.writeChanges(scratch.truncate(0)).toByteArray();
         long index = ledgerKey == null
                 ? leader.appendCommand(
                         new Command.Write(leader.timestamps.assignWriteTimestamp(changes), changes), true)
@@ -323,7 +344,7 @@ public final class PlainWriter {
         if (change != null && change.isWrite()) {
             items.addWrite(leader, writeSet, index);
         }
-        services.admission.addUndecided(1);
+        admission.addUndecided(1);
         leader.uncommittedWriteCount++;
         // The retry slot belongs to this reply, and not to the ledger.
         leader.replyAfterCommit(
@@ -332,7 +353,7 @@ public final class PlainWriter {
                         ? new Result.Cancelled(List.of(effect.reason()), hotItems.planPlainRetry(leader, write))
                         : result);
         leader.awaitCommit(() -> releaseWrites(leader, 1));
-        services.reachFaultPoint("writer.afterWriteAppended");
+        context.reachFaultPoint("writer.afterWriteAppended");
     }
 
     private Result createResult(byte[] program, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
@@ -347,14 +368,13 @@ public final class PlainWriter {
     private Digest computePayload(Operation operation, int tableId) {
         byte[] key = ByteBuffer.wrap(operation.key().clone()).putInt(tableId).array();
         var digested = new Operation(key, operation.program());
-        return Operation.computeDigest(List.of(digested), services.scratch);
+        return Operation.computeDigest(List.of(digested), scratch);
     }
 
     /** Returns whether the write was refused. The metadata group is exempt. */
     private boolean refuseWithoutMemory(ShardLeader leader, Caller caller, int byteCount) {
-        Refusal refusal = leader.shard == services.router.getRanges().getMetadataShard()
-                ? null
-                : services.admission.checkWriteMemory(byteCount);
+        Refusal refusal =
+                leader.shard == router.getRanges().getMetadataShard() ? null : admission.checkWriteMemory(byteCount);
         if (refusal != null) {
             leader.sendReply(caller, new Result.Refused(refusal));
         }

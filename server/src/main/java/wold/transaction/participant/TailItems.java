@@ -10,11 +10,12 @@ import wold.expression.WritePrograms;
 import wold.runtime.ByteBudget;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
+import wold.runtime.LoopContext;
 import wold.runtime.ShardStore;
 import wold.time.Clock;
 import wold.time.TimerWheel;
+import wold.transaction.contention.ConflictModes;
 import wold.transaction.loop.Admission;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.ItemMarks.Item;
 import wold.transaction.participant.WriteSet.Effect;
 import wold.transaction.protocol.Command.Resolution;
@@ -23,6 +24,7 @@ import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
 
 /** The items of a loop's leaders in their tail state: the stores, under the marks and the writes not yet applied. */
@@ -39,17 +41,23 @@ public final class TailItems {
     private final RequestMemory memory;
     private final TimerWheel timers;
     private final Admission admission;
-    private final LoopServices services;
+    private final ConflictModes conflictModes;
     private final Hasher64 hasher;
     private final LargeItemSizes largeSizes;
 
-    public TailItems(LoopServices services) {
-        this.services = services;
-        clock = services.markClock;
-        memory = services.memory;
-        timers = services.timers;
-        admission = services.admission;
-        hasher = Hashing.xxh3_64(services.context.random().nextLong());
+    public TailItems(
+            LoopContext context,
+            TimerWheel timers,
+            BatchClock markClock,
+            Admission admission,
+            RequestMemory memory,
+            ConflictModes conflictModes) {
+        this.conflictModes = conflictModes;
+        clock = markClock;
+        this.memory = memory;
+        this.timers = timers;
+        this.admission = admission;
+        hasher = Hashing.xxh3_64(context.random().nextLong());
         largeSizes = new LargeItemSizes(hasher);
     }
 
@@ -81,10 +89,10 @@ public final class TailItems {
         byte[] key = operation.key();
         if (item != null
                 && (item.mark().isPending()
-                        || (item.mark().isUncommittedInstall() && !services.conflictModes.isPipelined(key)))) {
+                        || (item.mark().isUncommittedInstall() && !conflictModes.isPipelined(key)))) {
             return item.mark();
         }
-        return !WritePrograms.isWrite(operation.program()) && services.conflictModes.isPipelined(key)
+        return !WritePrograms.isWrite(operation.program()) && conflictModes.isPipelined(key)
                 ? null
                 : ItemMarks.findSharedMark(leader.marks, key, hash);
     }
@@ -166,7 +174,7 @@ public final class TailItems {
                     + (change.capture() == null
                             ? 0
                             : PayloadSizes.getItemBytes(change.capture().oldImage()));
-            boolean isShared = !change.isWrite() && (isInherited || services.conflictModes.isPipelined(change.key()));
+            boolean isShared = !change.isWrite() && (isInherited || conflictModes.isPipelined(change.key()));
             ItemMarks.addChange(leader.marks, change, mark.itemCount++, effect.keyHash(), isShared);
             if (change.isWrite()) {
                 largeSizes.removeLength(leader, change.key());

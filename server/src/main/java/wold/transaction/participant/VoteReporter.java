@@ -2,7 +2,9 @@ package wold.transaction.participant;
 
 import java.util.ArrayList;
 import java.util.List;
-import wold.transaction.loop.LoopServices;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
+import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Message;
 import wold.transaction.replica.ShardLeader;
 
@@ -11,18 +13,26 @@ import wold.transaction.replica.ShardLeader;
  * iteration are read together, before the iteration's messages leave.
  */
 public final class VoteReporter {
-    private final LoopServices services;
+    private final LoopContext context;
+    private final TimerWheel timers;
+    private final MessageSender sender;
     private final List<ShardLeader> dueLeaders = new ArrayList<>();
 
-    public VoteReporter(LoopServices services) {
-        this.services = services;
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    public VoteReporter(LoopContext context, TimerWheel timers, MessageSender sender) {
+        this.context = context;
+        this.timers = timers;
+        this.sender = sender;
     }
 
     void sendReport(Vote vote, boolean durable) {
         if (durable) {
-            vote.durableReportNanos = Math.min(vote.durableReportNanos, services.timers.getNowMillis() * 1_000_000);
+            vote.durableReportNanos = Math.min(vote.durableReportNanos, timers.getNowMillis() * 1_000_000);
         }
-        services.sender.sendMessage(
+        sender.sendMessage(
                 vote.coordinatorId,
                 vote.attemptShard,
                 new Message.VoteReport(
@@ -58,7 +68,7 @@ public final class VoteReporter {
                     ? 0
                     : getFirstTentativeMark(leader).prefetchFields();
         }
-        services.prefetchSum += sum;
+        prefetchSum += sum;
         for (int index = 0; index < dueLeaders.size(); index++) {
             reportDurableVotes(dueLeaders.get(index));
         }
@@ -76,7 +86,7 @@ public final class VoteReporter {
                 return;
             }
             if (mark instanceof Vote vote) {
-                services.reachFaultPoint("participant.afterVoteCommitted");
+                context.reachFaultPoint("participant.afterVoteCommitted");
                 sendReport(vote, true);
             }
         }
@@ -90,7 +100,7 @@ public final class VoteReporter {
                 index++) {
             sum += leader.marks.getElement(index).prefetchFields();
         }
-        services.prefetchSum += sum;
+        prefetchSum += sum;
     }
 
     private static Mark getFirstTentativeMark(ShardLeader leader) {

@@ -1,6 +1,8 @@
 package wold.transaction.participant;
 
-import wold.transaction.loop.LoopServices;
+import wold.runtime.LoopContext;
+import wold.transaction.contention.ContentionTracker;
+import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.Message;
@@ -8,12 +10,16 @@ import wold.transaction.protocol.Position;
 import wold.transaction.replica.ShardLeader;
 
 /** Installs or releases each vote once, as its coordinator directs. */
-final class VoteResolver {
-    private final LoopServices services;
+public final class VoteResolver {
+    private final LoopContext context;
+    private final ContentionTracker contention;
+    private final MessageSender sender;
     private final TailItems items;
 
-    VoteResolver(LoopServices services, TailItems items) {
-        this.services = services;
+    public VoteResolver(LoopContext context, ContentionTracker contention, MessageSender sender, TailItems items) {
+        this.context = context;
+        this.contention = contention;
+        this.sender = sender;
         this.items = items;
     }
 
@@ -28,7 +34,7 @@ final class VoteResolver {
             } else {
                 resolveVote(vote, Resolution.RELEASED, resolve.drop());
             }
-            services.reachFaultPoint(
+            context.reachFaultPoint(
                     resolve.drop() ? "participant.afterFinalizeAppended" : "participant.afterResolveAppended");
         }
         if (resolve.drop() && resolve.voteId() != null) {
@@ -36,7 +42,7 @@ final class VoteResolver {
                 // A deposed leader may lack the vote. It cannot commit this entry, so it cannot acknowledge.
                 leader.appendCommand(new Command.AdvanceClock(leader.getClockMillis()), false);
             }
-            leader.awaitCommit(() -> services.sender.sendMessage(
+            leader.awaitCommit(() -> sender.sendMessage(
                     senderId, attempt.shard(), new Message.FinalizeAcknowledgement(attempt, leader.shard)));
         }
     }
@@ -52,7 +58,7 @@ final class VoteResolver {
     void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
         Vote vote = VoteTable.findVote(leader, release.attempt());
         if (vote != null && vote.getId().equals(release.voteId())) {
-            services.reachFaultPoint("participant.beforeOrphanRelease");
+            context.reachFaultPoint("participant.beforeOrphanRelease");
             resolveVote(vote, Resolution.RELEASED, true);
         }
     }
@@ -61,7 +67,7 @@ final class VoteResolver {
     void installFinalVote(Vote vote, int recordCount) {
         vote.installedAtOnce = true;
         resolveVote(vote, Resolution.INSTALLED, false, 0, recordCount);
-        services.reachFaultPoint("participant.afterFinalInstall");
+        context.reachFaultPoint("participant.afterFinalInstall");
     }
 
     void releaseVote(Vote vote) {
@@ -70,7 +76,7 @@ final class VoteResolver {
 
     private void installConditionally(Vote vote, Message.ConditionalCommit commit) {
         installVote(vote, commit.epoch(), commit.timestamp(), commit.recordCount(), false);
-        services.reachFaultPoint("participant.afterConditionalInstall");
+        context.reachFaultPoint("participant.afterConditionalInstall");
     }
 
     /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
@@ -98,7 +104,7 @@ final class VoteResolver {
         }
         if (wasPending) {
             if (resolution == Resolution.INSTALLED && vote.term == vote.leader.term && !vote.installedAtOnce) {
-                services.contention.recordHold(vote.hotItem, vote.createdNanos);
+                contention.recordHold(vote.hotItem, vote.createdNanos);
             }
             items.resolveMark(vote, resolution, index);
         }

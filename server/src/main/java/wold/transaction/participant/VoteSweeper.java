@@ -1,19 +1,50 @@
 package wold.transaction.participant;
 
+import java.util.function.Supplier;
 import org.agrona.collections.LongArrayList;
-import wold.transaction.loop.LoopServices;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
+import wold.transaction.loop.MessageSender;
+import wold.transaction.loop.ResendPolicy;
+import wold.transaction.loop.WatermarkSender;
+import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Message;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.TransactionSettings;
 
 /** A participant's cleanup: it removes applied marks, drops the votes of decided attempts and queries orphan votes. */
 public final class VoteSweeper {
     private final LongArrayList droppedIndexes = new LongArrayList();
-    private final LoopServices services;
+    private final LoopContext context;
+    private final TimerWheel timers;
+    private final Watermarks watermarks;
+    private final WatermarkSender watermarkSender;
+    private final MessageSender sender;
+    private final ResendPolicy resends;
+    private final Supplier<TransactionSettings> settings;
     private final TailItems items;
 
-    VoteSweeper(LoopServices services, TailItems items) {
-        this.services = services;
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    public VoteSweeper(
+            LoopContext context,
+            TimerWheel timers,
+            Watermarks watermarks,
+            WatermarkSender watermarkSender,
+            MessageSender sender,
+            ResendPolicy resends,
+            Supplier<TransactionSettings> settings,
+            TailItems items) {
+        this.context = context;
+        this.timers = timers;
+        this.watermarks = watermarks;
+        this.watermarkSender = watermarkSender;
+        this.sender = sender;
+        this.resends = resends;
+        this.settings = settings;
         this.items = items;
     }
 
@@ -23,12 +54,12 @@ public final class VoteSweeper {
         for (int index = 0; index < leader.marks.getAgedCount(); index++) {
             sum += leader.marks.getElement(index).prefetchFields();
         }
-        services.prefetchSum += sum;
+        prefetchSum += sum;
         leader.marks.sweepElements(this::removeIfFinished);
         if (!droppedIndexes.isEmpty()) {
             leader.appendCommand(new Command.DropVotes(droppedIndexes.toLongArray()), false);
             droppedIndexes.clear();
-            services.reachFaultPoint("participant.afterDropAppended");
+            context.reachFaultPoint("participant.afterDropAppended");
         }
     }
 
@@ -54,12 +85,12 @@ public final class VoteSweeper {
         }
         if (isApplied && !vote.watermarkQueued) {
             vote.watermarkQueued = true;
-            services.watermarkSender.queueReport(vote.coordinatorId);
+            watermarkSender.queueReport(vote.coordinatorId);
         }
         if (vote.dropped) {
             return isApplied;
         }
-        if (isApplied && vote.isAttemptDecided(services.watermarks)) {
+        if (isApplied && vote.isAttemptDecided(watermarks)) {
             VoteTable.dropVote(vote);
             droppedIndexes.addLong(vote.index);
             return true;
@@ -70,16 +101,15 @@ public final class VoteSweeper {
 
     /** Asks the coordinator shard about a vote that is held for long. An inherited mark may have lost its Begin. */
     private void queryIfOverdue(Vote vote) {
-        long nowMillis = services.timers.getNowMillis();
+        long nowMillis = timers.getNowMillis();
         long createdMillis = vote.createdNanos / 1_000_000;
         boolean isOverdue = vote.isPending()
-                ? vote.term < vote.leader.term || nowMillis - createdMillis >= services.settings.resendMillis()
-                : nowMillis - createdMillis >= services.settings.getWatermarkWaitMillis();
-        if (isOverdue
-                && services.resends.isResendDue(
-                        vote.attemptShard, vote.queryTargetId, createdMillis, vote.queryMillis)) {
+                ? vote.term < vote.leader.term
+                        || nowMillis - createdMillis >= settings.get().resendMillis()
+                : nowMillis - createdMillis >= settings.get().getWatermarkWaitMillis();
+        if (isOverdue && resends.isResendDue(vote.attemptShard, vote.queryTargetId, createdMillis, vote.queryMillis)) {
             var query = new Message.OrphanQuery(vote.getAttempt(), vote.getId());
-            vote.queryTargetId = services.sender.sendToShard(vote.attemptShard, query);
+            vote.queryTargetId = sender.sendToShard(vote.attemptShard, query);
             vote.queryMillis = nowMillis;
         }
     }

@@ -7,10 +7,13 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
+import wold.load.AdmissionPolicy;
+import wold.runtime.LoopContext;
 import wold.runtime.ShardStore;
 import wold.time.TimestampClock;
 import wold.transaction.contention.ContentionTracker.Contention;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
@@ -18,14 +21,20 @@ import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
 
 /** Answers Prepare. {@link #castVote} is the only place where a vote is cast. */
-final class Voter {
+public final class Voter {
     private static final WriteSet.Effect TOO_LARGE =
             new WriteSet.Effect(null, Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE), null, 0);
 
-    private final LoopServices services;
+    private final LoopContext context;
+    private final BatchClock markClock;
+    private final AdmissionPolicy policy;
+    private final Admission admission;
+    private final RequestMemory memory;
+    private final MessageSender sender;
     private final TailItems items;
     private final WriteSetEvaluator writeSets;
     private final VoteReporter reporter;
@@ -33,19 +42,31 @@ final class Voter {
     private final HotItemPolicy hotItems;
     private final OutcomeQueries outcomeQueries;
 
-    Voter(
-            LoopServices services,
+    public Voter(
+            LoopContext context,
+            BatchClock markClock,
+            AdmissionPolicy policy,
+            Admission admission,
+            RequestMemory memory,
+            MessageSender sender,
             TailItems items,
             VoteReporter reporter,
             VoteResolver resolver,
-            HotItemPolicy hotItems) {
-        this.services = services;
+            HotItemPolicy hotItems,
+            WriteSetEvaluator writeSets,
+            OutcomeQueries outcomeQueries) {
+        this.context = context;
+        this.markClock = markClock;
+        this.policy = policy;
+        this.admission = admission;
+        this.memory = memory;
+        this.sender = sender;
         this.items = items;
-        writeSets = new WriteSetEvaluator(services, items);
+        this.writeSets = writeSets;
         this.reporter = reporter;
         this.resolver = resolver;
         this.hotItems = hotItems;
-        outcomeQueries = new OutcomeQueries(services, items);
+        this.outcomeQueries = outcomeQueries;
     }
 
     void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
@@ -53,12 +74,12 @@ final class Voter {
         CollectedReads reads = leader.collectedReads;
         if (reads != null && prepare.delegation() != null && reads.wouldFailRead(prepare) && hasFinalVoteMemory()) {
             int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
-            services.memory.getFinalVoteBudget().addBytes(requestBytes);
+            memory.getFinalVoteBudget().addBytes(requestBytes);
             reads.postponePrepare(prepare, () -> {
-                services.memory.getFinalVoteBudget().addBytes(-requestBytes);
+                memory.getFinalVoteBudget().addBytes(-requestBytes);
                 resumePrepare(leader, senderId, prepare, meter);
             });
-            services.reachFaultPoint("participant.afterFinalPreparePostponed");
+            context.reachFaultPoint("participant.afterFinalPreparePostponed");
         } else if (!hotItems.deferPrepare(leader, prepare, () -> resumePrepare(leader, senderId, prepare, meter))) {
             answerPrepare(leader, senderId, prepare, meter);
         }
@@ -83,7 +104,7 @@ final class Voter {
                 return;
             }
             if (answer != null) {
-                services.sender.sendMessage(senderId, prepare.attempt().shard(), answer);
+                sender.sendMessage(senderId, prepare.attempt().shard(), answer);
                 return;
             }
             vote = castVote(leader, senderId, prepare, meter, hotItem);
@@ -118,7 +139,7 @@ final class Voter {
     private @Nullable Message createAnswerWithoutVote(ShardLeader leader, Message.Prepare prepare, boolean hasHotItem) {
         if (!leader.isAcceptingWork()) {
             // Leadership is moving or the log is far ahead of the followers. The coordinator repeats the Prepare.
-            return new Message.NotLeader(leader.shard, services.context.nodeId());
+            return new Message.NotLeader(leader.shard, context.nodeId());
         }
         Message.Delegation delegation = prepare.delegation();
         if (delegation == null) {
@@ -134,7 +155,7 @@ final class Voter {
         }
         // This may be a late copy for an attempt that has committed with a vote that is now dropped. Only a coordinator
         // that still waits for the vote answers a new request.
-        services.reachFaultPoint("participant.afterStaleFinalPrepare");
+        context.reachFaultPoint("participant.afterStaleFinalPrepare");
         return new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), 0);
     }
 
@@ -201,8 +222,7 @@ final class Voter {
                 ? appendYesVote(leader, prepare, timestamp, writeSet)
                 : leader.appendCommand(
                         new Command.Vote(prepare.attempt(), reasons, timestamp, 0, ItemChange.NO_CHANGES), true);
-        Vote vote = new Vote(
-                leader, prepare.attempt(), leader.term, index, timestamp, reasons, services.markClock.getNanos());
+        Vote vote = new Vote(leader, prepare.attempt(), leader.term, index, timestamp, reasons, markClock.getNanos());
         vote.hasAllowance = prepare.allowedBytes() > 0;
         vote.writeUnits = writeUnits;
         vote.recordCount = yes ? writeSet.recordCount : 0;
@@ -212,7 +232,7 @@ final class Voter {
         items.addMark(vote, yes ? writeSet.effects : List.of(), false);
         vote.hotItem = hotItem;
         VoteTable.addVote(leader, prepare.attempt());
-        services.reachFaultPoint("participant.afterVoteAppended");
+        context.reachFaultPoint("participant.afterVoteAppended");
         if (leader.collectedReads != null) {
             leader.collectedReads.recordVote(prepare.attempt());
         }
@@ -235,10 +255,10 @@ final class Voter {
 
     /** Without memory, the Prepare is dropped, and is repeated. An attempt that cannot time out must not wait for it. */
     private boolean admitImages(Message.Prepare prepare, int imageBytes) {
-        return imageBytes <= services.memory.getSmallWriteBytes()
+        return imageBytes <= memory.getSmallWriteBytes()
                 || prepare.delegation() != null
                 || prepare.replacesVote()
-                || services.admission.checkVoteMemory(services.memory.getWriteBudget(imageBytes)) == null;
+                || admission.checkVoteMemory(memory.getWriteBudget(imageBytes)) == null;
     }
 
     /** A last agent's timestamp exceeds those of the other votes, so that it is the commit timestamp. */
@@ -268,12 +288,7 @@ final class Voter {
     }
 
     private Reason admitReason(Reason reason) {
-        return reason.detail() != null
-                        && services.policy.checkReasonDetail(
-                                        services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes())
-                                != null
-                ? Reason.THROTTLED
-                : reason;
+        return reason.detail() != null && !admission.canRecordDetail() ? Reason.THROTTLED : reason;
     }
 
     private long appendYesVote(ShardLeader leader, Message.Prepare prepare, long timestamp, WriteSet writeSet) {
@@ -335,19 +350,19 @@ final class Voter {
                 keys,
                 requestBytes,
                 prepare.delegation() != null || prepare.replacesVote()
-                        ? services.memory.getFinalVoteBudget()
-                        : services.memory.getWriteBudget(requestBytes),
+                        ? memory.getFinalVoteBudget()
+                        : memory.getWriteBudget(requestBytes),
                 () -> resumePrepare(leader, senderId, prepare, meter));
     }
 
     /** A large vote needs an allowance from the coordinator. Without memory, the Prepare is dropped, and is repeated. */
     private boolean admitVote(ShardLeader leader, int senderId, Message.Prepare prepare, int itemBytes) {
         List<Operation> operations = prepare.operations();
-        int smallBytes = services.memory.getSmallVoteBytes(
+        int smallBytes = memory.getSmallVoteBytes(
                 operations.size(),
                 WritePrograms.getActionCount(operations.getFirst().program()));
         if (itemBytes > Math.max(smallBytes, prepare.allowedBytes())) {
-            services.sender.sendMessage(
+            sender.sendMessage(
                     senderId,
                     prepare.attempt().shard(),
                     new Message.SizeReport(prepare.attempt(), leader.shard, itemBytes));
@@ -362,11 +377,10 @@ final class Voter {
             budgetedBytes += operations.get(index).key().length;
         }
         // An earlier leader admitted the lost vote, and its attempt may hold the budget without a timeout.
-        return prepare.replacesVote()
-                || services.admission.checkVoteMemory(services.memory.getWriteBudget(budgetedBytes)) == null;
+        return prepare.replacesVote() || admission.checkVoteMemory(memory.getWriteBudget(budgetedBytes)) == null;
     }
 
     private boolean hasFinalVoteMemory() {
-        return services.policy.checkVoteMemory(services.memory.getFinalVoteBudget(), 0) == null;
+        return policy.checkVoteMemory(memory.getFinalVoteBudget(), 0) == null;
     }
 }

@@ -10,8 +10,10 @@ import wold.expression.WritePrograms;
 import wold.item.ValidationException;
 import wold.runtime.ShardStore;
 import wold.time.TimerWheel;
+import wold.transaction.contention.ConflictModes;
+import wold.transaction.contention.ContentionTracker;
 import wold.transaction.contention.ContentionTracker.Contention;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.Admission;
 import wold.transaction.participant.ItemMarks.Item;
 import wold.transaction.participant.WriteSet.Effect;
 import wold.transaction.participant.WriteSet.Status;
@@ -23,24 +25,33 @@ import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.LeaderLog;
 import wold.transaction.replica.ShardLeader;
-import wold.transaction.replica.TailTokens;
 import wold.transaction.support.RequestMemory;
 
 /** Evaluates the operations of votes and plain writes against a leader's tail state. */
 @SuppressWarnings("ReferenceEquality")
-final class WriteSetEvaluator {
-    private final LoopServices services;
+public final class WriteSetEvaluator {
+    private final ContentionTracker contention;
+    private final Admission admission;
+    private final ConflictModes conflictModes;
     private final TailItems items;
     private final RequestMemory memory;
     private final TimerWheel timers;
     private final WriteEvaluator evaluator = new WriteEvaluator();
     private final IndexChanges indexChanges = new IndexChanges();
 
-    WriteSetEvaluator(LoopServices services, TailItems items) {
-        this.services = services;
+    public WriteSetEvaluator(
+            TimerWheel timers,
+            ContentionTracker contention,
+            Admission admission,
+            RequestMemory memory,
+            ConflictModes conflictModes,
+            TailItems items) {
+        this.contention = contention;
+        this.admission = admission;
+        this.conflictModes = conflictModes;
         this.items = items;
-        memory = services.memory;
-        timers = services.timers;
+        this.memory = memory;
+        this.timers = timers;
     }
 
     /** Changes no log or mark. */
@@ -170,7 +181,7 @@ final class WriteSetEvaluator {
             case Evaluation.ConditionFailed failed ->
                 new Effect(
                         null,
-                        TailTokens.canRecordItem(services, failed.oldItem())
+                        admission.canRecordItem(failed.oldItem())
                                 ? new Reason(Reason.Code.CONDITION_FAILED, failed.oldItem())
                                 : Reason.THROTTLED,
                         value,
@@ -195,13 +206,12 @@ final class WriteSetEvaluator {
 
     /** Returns whether a reservation for a writer rejects {@code operation}. A write ends the reservation. */
     private boolean applyReservation(Operation operation) {
-        Contention hotItem = services.conflictModes.isPipelined(operation.key())
-                ? services.contention.findHotItem(operation.key())
-                : null;
+        Contention hotItem =
+                conflictModes.isPipelined(operation.key()) ? contention.findHotItem(operation.key()) : null;
         if (hotItem != null && WritePrograms.isWrite(operation.program())) {
             hotItem.pipelined.endReservation();
         }
-        return hotItem != null && hotItem.pipelined.isReserved(services.timers.getNowMillis());
+        return hotItem != null && hotItem.pipelined.isReserved(timers.getNowMillis());
     }
 
     private void reserveImageMemory(ShardLeader leader, int imageBytes) {

@@ -28,7 +28,11 @@ final class KeyReader {
 
     void readInRounds(ShardLeader leader, Caller caller, Request.Keys keys) {
         new MultiShardKeyRead(
-                        context.services(),
+                        context.loop(),
+                        context.router(),
+                        context.timers(),
+                        context.memory(),
+                        context.settings(),
                         context.requests(),
                         keys,
                         caller,

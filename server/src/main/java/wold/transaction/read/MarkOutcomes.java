@@ -7,14 +7,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
 import wold.transaction.client.RequestRouter;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemVersions;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * Learns from their coordinators what becomes of the write marks that one round of a read has met. An attempt that
@@ -25,7 +28,9 @@ import wold.transaction.protocol.Result;
 final class MarkOutcomes {
     private static final Result.Votes EXCLUDED = new Result.Votes(List.of(), true, null);
 
-    private final LoopServices services;
+    private final LoopContext loop;
+    private final TimerWheel timers;
+    private final Supplier<TransactionSettings> settings;
     private final RequestRouter requests;
     /** The latest answer about each attempt; null before the first. */
     private final Map<Position, Result.@Nullable Votes> votesByAttempt = new LinkedHashMap<>();
@@ -41,8 +46,10 @@ final class MarkOutcomes {
     /** Null unless a step is running. */
     private @Nullable Runnable onStepFinished;
 
-    MarkOutcomes(LoopServices services, RequestRouter requests) {
-        this.services = services;
+    MarkOutcomes(LoopContext loop, TimerWheel timers, Supplier<TransactionSettings> settings, RequestRouter requests) {
+        this.loop = loop;
+        this.timers = timers;
+        this.settings = settings;
         this.requests = requests;
     }
 
@@ -133,14 +140,14 @@ final class MarkOutcomes {
     }
 
     private void collectFinalVote(Position attempt, Position requestPosition) {
-        long readId = services.context.random().nextLong();
+        long readId = loop.random().nextLong();
         sendRequest(
                 requestPosition.shard(),
                 new Request.CollectFinalVote(readId, attempt, requestPosition),
                 (result, position) -> {
                     if (result instanceof Result.Absent && position != null) {
                         validationsByAttempt.put(attempt, new Request.Validate(readId, position, false));
-                        services.reachFaultPoint("reader.afterAttemptExcluded");
+                        loop.reachFaultPoint("reader.afterAttemptExcluded");
                         finishAttempt();
                     } else {
                         inspectAttempt(attempt, Request.Inspect.Awaited.ALL_VOTES);
@@ -157,7 +164,7 @@ final class MarkOutcomes {
         outstandingCount = attempts.size();
         int step = stepIndex;
         attempts.forEach(startAttempt);
-        services.timers.scheduleTask(services.settings.markWaitMillis(), () -> {
+        timers.scheduleTask(settings.get().markWaitMillis(), () -> {
             if (step == stepIndex) {
                 finishStep();
             }

@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
 import wold.transaction.client.RequestRouter;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemVersions;
@@ -18,6 +21,7 @@ import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.support.RequestMemory;
+import wold.transaction.support.TransactionSettings;
 
 /**
  * Reads keys of several shards atomically. A round collects values and write marks, waits until the marks' attempts have
@@ -38,7 +42,11 @@ final class MultiShardKeyRead {
 
     private static final int RETRY_DELAY_MILLIS = 20;
 
-    private final LoopServices services;
+    private final LoopContext loop;
+    private final Router router;
+    private final TimerWheel timers;
+    private final RequestMemory memory;
+    private final Supplier<TransactionSettings> settings;
     private final RequestRouter requests;
     private final Request.Keys selection;
     private final ReadReservation reservation;
@@ -54,26 +62,33 @@ final class MultiShardKeyRead {
     private int roundKeyCount;
 
     MultiShardKeyRead(
-            LoopServices services,
+            LoopContext loop,
+            Router router,
+            TimerWheel timers,
+            RequestMemory memory,
+            Supplier<TransactionSettings> settings,
             RequestRouter requests,
             Request.Keys selection,
             Caller caller,
             ReadReservation reservation) {
-        this.services = services;
+        this.loop = loop;
+        this.router = router;
+        this.timers = timers;
+        this.memory = memory;
+        this.settings = settings;
         this.requests = requests;
         this.selection = selection;
         this.reservation = reservation;
         mapVersion = caller.mapVersion();
         deadlineMillis = caller.deadlineMillis();
         itemBytes = new int[selection.keys().size()];
-
         // A subset is a useful answer and a conflict is not, so a read without subsets tries for longer.
-        long retryMillis = (selection.allowSubset() ? 1L : 3L) * services.settings.markWaitMillis();
-        lastRoundMillis = Math.min(caller.deadlineMillis(), services.timers.getNowMillis() + retryMillis);
+        long retryMillis = (selection.allowSubset() ? 1L : 3L) * settings.get().markWaitMillis();
+        lastRoundMillis = Math.min(caller.deadlineMillis(), timers.getNowMillis() + retryMillis);
     }
 
     void startRound() {
-        if (services.timers.getNowMillis() > deadlineMillis) {
+        if (timers.getNowMillis() > deadlineMillis) {
             reservation.finishRead(new Result.Refused(Result.Cause.TIMEOUT));
             return;
         }
@@ -90,9 +105,7 @@ final class MultiShardKeyRead {
         }
 
         reservation.reserveBytes(
-                totalBytes
-                        + Math.max(
-                                services.memory.getSmallReadBytes(), (long) PayloadSizes.getSelectionBytes(selection)),
+                totalBytes + Math.max(memory.getSmallReadBytes(), (long) PayloadSizes.getSelectionBytes(selection)),
                 this::collectRound);
     }
 
@@ -100,11 +113,10 @@ final class MultiShardKeyRead {
     private List<ReadRound.Part> createParts() {
         keyIndexesByShard.clear();
         for (int index = 0; index < roundKeyCount; index++) {
-            int shard =
-                    services.router.getRanges().getShardOfKey(selection.keys().get(index));
+            int shard = router.getRanges().getShardOfKey(selection.keys().get(index));
             keyIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(index);
         }
-        int marginBytes = services.memory.getSmallReadBytes() / roundKeyCount;
+        int marginBytes = memory.getSmallReadBytes() / roundKeyCount;
         List<ReadRound.Part> parts = new ArrayList<>();
         keyIndexesByShard.forEach((shard, indexes) -> {
             List<byte[]> keys = new ArrayList<>(indexes.size());
@@ -137,7 +149,7 @@ final class MultiShardKeyRead {
 
     private void collectRound() {
         List<ReadRound.Part> parts = createParts();
-        ReadRound round = new ReadRound(services, requests, mapVersion, roundCount++ >= ROUNDS_WITH_REPORTS);
+        ReadRound round = new ReadRound(loop, requests, mapVersion, roundCount++ >= ROUNDS_WITH_REPORTS);
         round.collectParts(parts, refusal -> {
             if (refusal != null) {
                 reservation.finishRead(refusal);
@@ -153,7 +165,7 @@ final class MultiShardKeyRead {
                 return;
             }
             reservation.chargeResults(parts);
-            MarkOutcomes marks = new MarkOutcomes(services, requests);
+            MarkOutcomes marks = new MarkOutcomes(loop, timers, settings, requests);
             parts.stream()
                     .flatMap(part -> ((Result.Versions) part.result).items().stream())
                     .map(ItemVersions::pending)
@@ -165,7 +177,7 @@ final class MultiShardKeyRead {
 
     /** The outcomes are awaited beside the second pass, since each takes up to a round trip between sites. */
     private void validateRound(ReadRound round, List<ReadRound.Part> parts, MarkOutcomes marks) {
-        boolean isLast = services.timers.getNowMillis() >= lastRoundMillis
+        boolean isLast = timers.getNowMillis() >= lastRoundMillis
                 && (selection.allowSubset() || roundCount >= MIN_ROUND_COUNT || !marks.hasAllVotes());
         if (!isLast && !marks.hasAllVotes()) {
             startRound();
@@ -206,7 +218,7 @@ final class MultiShardKeyRead {
             reservation.finishRead(result);
         } else if (!isLast) {
             // A mark is waiting for its orphan release or for a recovery.
-            services.timers.scheduleTask(RETRY_DELAY_MILLIS, this::startRound);
+            timers.scheduleTask(RETRY_DELAY_MILLIS, this::startRound);
         } else if (selection.allowSubset()) {
             readFirstKey(result);
         } else {
@@ -220,7 +232,7 @@ final class MultiShardKeyRead {
     private void readFirstKey(Result.Items emptyResult) {
         byte[] key = selection.keys().getFirst();
         var read = new Request.Read(new Request.Keys(List.of(key), false));
-        requests.sendRequest(services.router.getRanges().getShardOfKey(key), read, result -> {
+        requests.sendRequest(router.getRanges().getShardOfKey(key), read, result -> {
             if (result instanceof Result.Items items) {
                 emptyResult.items().set(0, items.items().getFirst());
                 emptyResult.unread().clear(0);

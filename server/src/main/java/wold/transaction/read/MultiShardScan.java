@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import wold.item.KeyLayout;
+import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
+import wold.routing.Router;
+import wold.runtime.LoopContext;
 import wold.runtime.Row;
+import wold.time.TimerWheel;
 import wold.transaction.client.RangeShards;
 import wold.transaction.client.RequestRouter;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
@@ -42,7 +45,9 @@ final class MultiShardScan {
         }
     }
 
-    private final LoopServices services;
+    private final LoopContext loop;
+    private final TimerWheel timers;
+    private final AdmissionPolicy policy;
     private final RequestRouter requests;
     private final Request.Range selection;
     private final RangeShards shards;
@@ -54,17 +59,22 @@ final class MultiShardScan {
     private boolean isLeavingPartition;
 
     MultiShardScan(
-            LoopServices services,
+            LoopContext loop,
+            Router router,
+            TimerWheel timers,
+            AdmissionPolicy policy,
             RequestRouter requests,
             Request.Range selection,
             Caller caller,
             ReadReservation reservation) {
-        this.services = services;
+        this.loop = loop;
+        this.timers = timers;
+        this.policy = policy;
         this.requests = requests;
         this.selection = selection;
         this.caller = caller;
         this.reservation = reservation;
-        shards = new RangeShards(selection.range(), services.router.getRanges());
+        shards = new RangeShards(selection.range(), router.getRanges());
     }
 
     void startScan(boolean isFirstShardBusy) {
@@ -78,7 +88,7 @@ final class MultiShardScan {
         // The shares of the parts add up to twice the page, and their last rows to less than another.
         reservation.reserveBytes(3L * selection.maxBytes(), () -> {
             addParts(windowSize);
-            collectParts(new ReadRound(services, requests, caller.mapVersion(), isLeavingPartition));
+            collectParts(new ReadRound(loop, requests, caller.mapVersion(), isLeavingPartition));
         });
     }
 
@@ -213,7 +223,7 @@ final class MultiShardScan {
     }
 
     private void retryRound() {
-        Refusal refusal = services.policy.checkScanRetry(caller.deadlineMillis() - services.timers.getNowMillis());
+        Refusal refusal = policy.checkScanRetry(caller.deadlineMillis() - timers.getNowMillis());
         if (refusal != null) {
             reservation.finishRead(new Result.Refused(refusal));
         } else {

@@ -10,7 +10,6 @@ import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.runtime.KeyRange;
 import wold.transaction.client.RequestRouter;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.TailItems;
 import wold.transaction.participant.Vote;
@@ -35,7 +34,7 @@ final class RangeReader {
     private static final int MAX_ACTIVE_LARGE_SCANS = 2;
 
     private final ReadContext context;
-    private final LoopServices services;
+
     private final TailItems items;
     private final RequestRouter requests;
     private final ScanQueue smallScans;
@@ -43,11 +42,11 @@ final class RangeReader {
 
     RangeReader(ReadContext context) {
         this.context = context;
-        services = context.services();
+
         items = context.items();
         requests = context.requests();
-        smallScans = new ScanQueue(services.timers, MAX_ACTIVE_SMALL_SCANS);
-        largeScans = new ScanQueue(services.timers, MAX_ACTIVE_LARGE_SCANS);
+        smallScans = new ScanQueue(context.timers(), MAX_ACTIVE_SMALL_SCANS);
+        largeScans = new ScanQueue(context.timers(), MAX_ACTIVE_LARGE_SCANS);
     }
 
     /** Reads a range of several shards, of which {@code leader} has the first. A page that ends there needs no rounds. */
@@ -60,7 +59,15 @@ final class RangeReader {
             if (!page.exhausted() || range.isFilledBy(page.rows())) {
                 leader.replyAfterConfirmation(caller, new Result.Page(page.rows(), false));
             } else {
-                new MultiShardScan(services, requests, range, caller, context.createReservation(leader, caller, range))
+                new MultiShardScan(
+                                context.loop(),
+                                context.router(),
+                                context.timers(),
+                                context.policy(),
+                                requests,
+                                range,
+                                caller,
+                                context.createReservation(leader, caller, range))
                         .startScan(hasWriteMark(leader, firstPart));
             }
         });
@@ -92,7 +99,7 @@ final class RangeReader {
                             resumeVotes.run();
                         }
                     };
-                    services.timers.scheduleTask(services.settings.markWaitMillis(), endWait);
+                    context.timers().scheduleTask(context.settings().get().markWaitMillis(), endWait);
                     awaitMarks(read.leader, markedRows.iterator(), endWait);
                 },
                 () -> evaluateRead(read, range));
@@ -152,7 +159,7 @@ final class RangeReader {
             }
             int valueBytes = ShardReader.sumValueBytes(rows);
             if (scanBytes > SMALL_SCAN_BYTES) {
-                services.loadControl.getBackgroundQueue().chargeBytes(valueBytes);
+                context.loadControl().getBackgroundQueue().chargeBytes(valueBytes);
             }
             boolean isStoreExhausted = rows.size() < maxRows && valueBytes < scanBytes;
             var contents = new PageContents(selection, rows, isStoreExhausted, writes, pendingRows);
@@ -188,7 +195,12 @@ final class RangeReader {
                                     scanBytes, () -> submitScan(read, selection, scanBytes, inspectedKeys)))) {
                 freeSlot.run();
             } else if (inspectedKeys == null) {
-                evaluateRange(read, selection, scanBytes, new MarkOutcomes(services, requests), freeSlot);
+                evaluateRange(
+                        read,
+                        selection,
+                        scanBytes,
+                        new MarkOutcomes(context.loop(), context.timers(), context.settings(), requests),
+                        freeSlot);
             } else {
                 inspectMarks(read, selection, scanBytes, inspectedKeys, freeSlot);
             }
@@ -198,14 +210,14 @@ final class RangeReader {
     /** Keeps the scan's slot, because a vote that is cast meanwhile stays undisclosed only until it is durable. */
     private void inspectMarks(
             ShardRead read, Request.Range selection, int scanBytes, KeyRange inspectedKeys, Runnable freeSlot) {
-        var marks = new MarkOutcomes(services, requests);
+        var marks = new MarkOutcomes(context.loop(), context.timers(), context.settings(), requests);
         for (MarkedRow row : new RangeTail(items, read.leader, selection.withKeys(inspectedKeys)).markedRows) {
             if (row.mark() instanceof Vote vote) {
                 marks.addMark(new ItemVersions.PendingWrite(vote.getAttempt(), vote.getId(), null));
             }
         }
-        boolean isStarving =
-                services.timers.getNowMillis() - read.startMillis >= services.settings.markWaitMillis() / 2;
+        boolean isStarving = context.timers().getNowMillis() - read.startMillis
+                >= context.settings().get().markWaitMillis() / 2;
         Runnable resumeReports = context.getCollectedReads(read.leader).omitReports(selection, isStarving);
         marks.awaitVotes(() -> {
             if (read.hasExpired()) {
@@ -271,14 +283,14 @@ final class RangeReader {
         }
         if (page.rows().isEmpty() && !page.exhausted()) {
             // The first row's outcome is unknown.
-            services.timers.scheduleTask(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
+            context.timers().scheduleTask(APPLY_POLL_MILLIS, () -> evaluateRead(read, selection));
         } else {
             read.completeRead(page, () -> evaluateRead(read, selection));
         }
     }
 
     private boolean isOld(Mark mark) {
-        return (services.context.clock().getNanos() - mark.createdNanos) / 1_000_000
-                > 2L * services.settings.markWaitMillis();
+        return (context.loop().clock().getNanos() - mark.createdNanos) / 1_000_000
+                > 2L * context.settings().get().markWaitMillis();
     }
 }

@@ -2,25 +2,31 @@ package wold.transaction.read;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
 import wold.runtime.ByteBudget;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.Request;
+import wold.transaction.support.RequestMemory;
 
 /** Delays the reads of one loop, in arrival order for each size class, while their memory budget is exhausted. */
-final class ReadMemoryQueue {
+public final class ReadMemoryQueue {
     private static final int POLL_MILLIS = 5;
 
     private record WaitingRead(int requestBytes, long timeoutMillis, Runnable onRoom, Consumer<Refusal> onRefusal) {}
 
-    private final LoopServices services;
+    private final TimerWheel timers;
+    private final AdmissionPolicy policy;
+    private final RequestMemory memory;
     private final SizeClass smallReads;
     private final SizeClass largeReads;
 
-    ReadMemoryQueue(LoopServices services) {
-        this.services = services;
-        smallReads = new SizeClass(services.memory.getReadBudget(0));
-        largeReads = new SizeClass(services.memory.getReadBudget(Integer.MAX_VALUE));
+    public ReadMemoryQueue(TimerWheel timers, AdmissionPolicy policy, RequestMemory memory) {
+        this.timers = timers;
+        this.policy = policy;
+        this.memory = memory;
+        smallReads = new SizeClass(memory.getReadBudget(0));
+        largeReads = new SizeClass(memory.getReadBudget(Integer.MAX_VALUE));
     }
 
     /** Returns whether a read of {@code byteCount} may be charged now. The last one admitted can exceed the budget. */
@@ -44,14 +50,11 @@ final class ReadMemoryQueue {
         }
         getSizeClass(byteCount)
                 .addRead(new WaitingRead(
-                        ShardReader.getWaitingBytes(selection),
-                        services.timers.getNowMillis() + waitMillis,
-                        onRoom,
-                        onRefusal));
+                        ShardReader.getWaitingBytes(selection), timers.getNowMillis() + waitMillis, onRoom, onRefusal));
     }
 
     private SizeClass getSizeClass(long byteCount) {
-        return byteCount <= services.memory.getSmallReadBytes() ? smallReads : largeReads;
+        return byteCount <= memory.getSmallReadBytes() ? smallReads : largeReads;
     }
 
     private final class SizeClass {
@@ -69,13 +72,13 @@ final class ReadMemoryQueue {
         }
 
         void addRead(WaitingRead read) {
-            Refusal refusal = services.policy.checkReadQueueEntry(budget, waitingBytes);
+            Refusal refusal = policy.checkReadQueueEntry(budget, waitingBytes);
             if (refusal != null) {
                 read.onRefusal.accept(refusal);
                 return;
             }
             if (reads.isEmpty() && !isResuming) {
-                services.timers.repeatUntil(POLL_MILLIS, this::resumeReads);
+                timers.repeatUntil(POLL_MILLIS, this::resumeReads);
             }
             reads.add(read);
             waitingBytes += read.requestBytes;
@@ -86,10 +89,8 @@ final class ReadMemoryQueue {
             isResuming = true;
             for (int remaining = reads.size(); remaining > 0; remaining--) {
                 boolean hasRoom = hasRoom();
-                Refusal refusal = hasRoom
-                        ? null
-                        : services.policy.checkQueuedRead(
-                                reads.getFirst().timeoutMillis - services.timers.getNowMillis());
+                Refusal refusal =
+                        hasRoom ? null : policy.checkQueuedRead(reads.getFirst().timeoutMillis - timers.getNowMillis());
                 if (!hasRoom && refusal == null) {
                     break;
                 }

@@ -2,14 +2,18 @@ package wold.transaction.read;
 
 import java.util.List;
 import java.util.function.Consumer;
-import wold.transaction.loop.LoopServices;
+import java.util.function.Supplier;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.RequestMemory;
+import wold.transaction.support.TransactionSettings;
 
 /** The memory of one multi-shard read, from before it requests items until {@link #finishRead}. */
 final class ReadReservation {
-    private final LoopServices services;
+    private final TimerWheel timers;
+    private final RequestMemory memory;
     private final ReadMemoryQueue queue;
     private final Request.Selection selection;
     private final Consumer<Result> callback;
@@ -19,12 +23,18 @@ final class ReadReservation {
     private long reservedBytes;
 
     ReadReservation(
-            LoopServices services, ReadMemoryQueue queue, Request.Selection selection, Consumer<Result> callback) {
-        this.services = services;
+            TimerWheel timers,
+            RequestMemory memory,
+            Supplier<TransactionSettings> settings,
+            ReadMemoryQueue queue,
+            Request.Selection selection,
+            Consumer<Result> callback) {
+        this.timers = timers;
+        this.memory = memory;
         this.queue = queue;
         this.selection = selection;
         this.callback = callback;
-        waitEndMillis = services.timers.getNowMillis() + services.settings.requestTimeoutMillis() / 3;
+        waitEndMillis = timers.getNowMillis() + settings.get().requestTimeoutMillis() / 3;
     }
 
     /** Releases the reservation, and runs {@code onReserved} with a new one of {@code byteCount}, or refuses the read. */
@@ -33,7 +43,7 @@ final class ReadReservation {
         queue.awaitRoom(
                 byteCount,
                 selection,
-                waitEndMillis - services.timers.getNowMillis(),
+                waitEndMillis - timers.getNowMillis(),
                 () -> {
                     setBytes(byteCount);
                     onReserved.run();
@@ -55,8 +65,8 @@ final class ReadReservation {
     }
 
     private void setBytes(long byteCount) {
-        services.memory.getReadBudget(reservedBytes).addBytes(-reservedBytes);
-        services.memory.getReadBudget(byteCount).addBytes(byteCount);
+        memory.getReadBudget(reservedBytes).addBytes(-reservedBytes);
+        memory.getReadBudget(byteCount).addBytes(byteCount);
         reservedBytes = byteCount;
     }
 }

@@ -5,8 +5,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import wold.runtime.LoopContext;
 import wold.transaction.client.RequestRouter;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
@@ -51,11 +51,11 @@ final class ReadRound {
     private final boolean omitsReports;
     private int outstandingCount;
 
-    ReadRound(LoopServices services, RequestRouter requests, long mapVersion, boolean omitsReports) {
+    ReadRound(LoopContext loop, RequestRouter requests, long mapVersion, boolean omitsReports) {
         this.mapVersion = mapVersion;
         this.omitsReports = omitsReports;
         this.requests = requests;
-        random = services.context.random();
+        random = loop.random();
         readId = random.nextLong();
     }
 

@@ -4,7 +4,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.load.Refusal;
 import wold.runtime.ByteBudget;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.participant.Mark;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.PayloadSizes;
@@ -14,6 +13,7 @@ import wold.transaction.replica.ShardLeader;
 
 /** One read at a shard's leader, from its arrival to its result. */
 final class ShardRead {
+    final ReadContext context;
     final ShardLeader leader;
     final Caller caller;
     final long startMillis;
@@ -21,7 +21,7 @@ final class ShardRead {
     final Runnable onEvaluation;
 
     final Consumer<Result> onResult;
-    private final LoopServices services;
+
     private final ReadMemoryQueue memoryQueue;
     private final Request.Selection selection;
     private final boolean isFirstPass;
@@ -35,15 +35,16 @@ final class ShardRead {
             Request.Selection selection,
             @Nullable Runnable onEvaluation,
             Consumer<Result> onResult) {
-        services = context.services();
+
         memoryQueue = context.memoryQueue();
+        this.context = context;
         this.leader = leader;
         this.caller = caller;
         this.selection = selection;
         this.onEvaluation = onEvaluation == null ? () -> {} : onEvaluation;
         this.onResult = onResult;
         isFirstPass = onEvaluation != null;
-        startMillis = services.timers.getNowMillis();
+        startMillis = context.timers().getNowMillis();
     }
 
     void refuseRead(Refusal refusal) {
@@ -67,7 +68,9 @@ final class ShardRead {
             return false;
         }
         // The read is refused before its gateway resends it.
-        long waitMillis = startMillis + services.settings.resendMillis() / 2 - services.timers.getNowMillis();
+        long waitMillis = startMillis
+                + context.settings().get().resendMillis() / 2
+                - context.timers().getNowMillis();
         memoryQueue.awaitRoom(resultBytes, selection, waitMillis, retry, refusal -> refuseRead(refusal));
         return true;
     }
@@ -80,8 +83,10 @@ final class ShardRead {
         }
         hasYielded = true;
         // The wait ends before the gateway resends the read.
-        long maxWaitMillis = startMillis + services.settings.resendMillis() / 2 - services.timers.getNowMillis();
-        services.loadControl.getBackgroundQueue().submitRequest(maxWaitMillis, refusal -> {
+        long maxWaitMillis = startMillis
+                + context.settings().get().resendMillis() / 2
+                - context.timers().getNowMillis();
+        context.loadControl().getBackgroundQueue().submitRequest(maxWaitMillis, refusal -> {
             if (refusal == null) {
                 largeScan.run();
             } else {
@@ -98,8 +103,8 @@ final class ShardRead {
     /** Charges the read and {@code heldBytes} until the event for which {@code addListener} registers. */
     void awaitCharged(int heldBytes, Consumer<Runnable> addListener, Runnable retry) {
         int byteCount = heldBytes + ShardReader.getWaitingBytes(selection);
-        ByteBudget budget = services.memory.getReadBudget(byteCount);
-        Refusal refusal = services.policy.checkMarkWait(budget);
+        ByteBudget budget = context.memory().getReadBudget(byteCount);
+        Refusal refusal = context.policy().checkMarkWait(budget);
         if (refusal != null) {
             refuseRead(refusal);
             return;
@@ -112,10 +117,11 @@ final class ShardRead {
     }
 
     boolean hasExpired() {
-        return !leader.isServing() || services.timers.getNowMillis() > caller.deadlineMillis();
+        return !leader.isServing() || context.timers().getNowMillis() > caller.deadlineMillis();
     }
 
     boolean hasWaited() {
-        return services.timers.getNowMillis() - startMillis >= services.settings.markWaitMillis();
+        return context.timers().getNowMillis() - startMillis
+                >= context.settings().get().markWaitMillis();
     }
 }

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import wold.item.Items;
+import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
 import wold.runtime.KeyRange;
+import wold.runtime.LoopContext;
 import wold.runtime.Row;
 import wold.runtime.SizeEstimate;
-import wold.transaction.client.RequestRouter;
-import wold.transaction.loop.LoopServices;
+import wold.time.TimerWheel;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.MessageSender;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.CollectedReads.CollectedRead;
 import wold.transaction.participant.Mark;
@@ -32,15 +35,29 @@ public final class ShardReader {
     public static final int WAITING_READ_BYTES = 256;
 
     private final ReadContext context;
-    private final LoopServices services;
+    private final LoopContext loop;
+    private final TimerWheel timers;
+    private final AdmissionPolicy policy;
+    private final Admission admission;
+    private final MessageSender sender;
     private final TailItems items;
     private final KeyReader keyReader;
     private final RangeReader rangeReader;
 
-    public ShardReader(LoopServices services, TailItems items, RequestRouter requests) {
-        this.services = services;
-        this.items = items;
-        context = new ReadContext(services, items, requests, new ReadMemoryQueue(services));
+    public ShardReader(
+            LoopContext loop,
+            TimerWheel timers,
+            AdmissionPolicy policy,
+            Admission admission,
+            MessageSender sender,
+            ReadContext context) {
+        this.loop = loop;
+        this.timers = timers;
+        this.policy = policy;
+        this.admission = admission;
+        this.sender = sender;
+        items = context.items();
+        this.context = context;
         keyReader = new KeyReader(context);
         rangeReader = new RangeReader(context);
     }
@@ -54,14 +71,13 @@ public final class ShardReader {
     }
 
     public void handleEstimateSize(ShardLeader leader, Caller caller, Request.EstimateSize request) {
-        Refusal refusal = services.admission.checkDiskRead();
+        Refusal refusal = admission.checkDiskRead();
         if (refusal != null) {
             leader.sendReply(caller, new Result.Refused(refusal));
             return;
         }
         KeyRange range = leader.range.createKeyRange(request.tableId());
-        var estimate = new SizeEstimate(
-                request.sampleCount(), services.context.random().nextLong(), Items::getSize);
+        var estimate = new SizeEstimate(request.sampleCount(), loop.random().nextLong(), Items::getSize);
         leader.store.estimateSize(
                 range,
                 estimate,
@@ -107,7 +123,7 @@ public final class ShardReader {
                                 evaluatedAt[0],
                                 range.withLastKey(page.rows().getLast().key()));
             }
-            services.sender.sendMessage(
+            sender.sendMessage(
                     caller.nodeId(),
                     caller.loopIndex(),
                     new Message.Collected(
@@ -117,7 +133,7 @@ public final class ShardReader {
         switch (collect.selection()) {
             case Request.Keys keys
             when keyReader.sumKnownBytes(leader, keys.keys()) > collect.allowedBytes() ->
-                services.sender.sendMessage(
+                sender.sendMessage(
                         caller.nodeId(),
                         caller.loopIndex(),
                         new Message.Collected(
@@ -140,7 +156,7 @@ public final class ShardReader {
                             noKeys, leader.getTailPosition(), List.of(), collect.attempt(), caller.deadlineMillis()));
         }
         Result result = lacksVote ? new Result.Absent() : new Result.InProgress();
-        services.sender.sendMessage(
+        sender.sendMessage(
                 caller.nodeId(),
                 caller.loopIndex(),
                 new Message.Collected(caller.requestId(), result, leader.getTailPosition()));
@@ -164,12 +180,12 @@ public final class ShardReader {
             if (validate.collectedAt().term() != leader.term) {
                 leader.sendReply(caller, new Result.Unknown());
             } else if (read == null && collectedReads.mayHaveEvicted(validate.collectedAt())) {
-                leader.sendReply(caller, new Result.Refused(services.policy.refuseEvictedRead()));
+                leader.sendReply(caller, new Result.Refused(policy.refuseEvictedRead()));
             } else {
                 leader.sendReply(caller, new Result.Absent());
             }
         }
-        collectedReads.resumeWrites(services.timers.getNowMillis());
+        collectedReads.resumeWrites(timers.getNowMillis());
     }
 
     /** Returns the result of a first pass, or its Sizes if they exceed {@code allowedBytes} or the limit of a transaction. */

@@ -5,7 +5,8 @@ import static wold.ledger.DateFloor.MAX_DATE_LEAD_SECONDS;
 
 import wold.ledger.DateFloor;
 import wold.ledger.RecordOrigin;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.NodeHooks;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Outcome;
@@ -14,14 +15,16 @@ import wold.transaction.protocol.Result;
 /** Logs the limit of a shard's {@link DateFloor} during one term, and checks the date of each request that would add a record. */
 public final class DateLimitWriter {
     private final ShardLeader leader;
-    private final LoopServices services;
+    private final Admission admission;
+    private final NodeHooks hooks;
     private final DateFloor floor;
     private long appendedLimitSeconds;
     private long appendedMaxDateSeconds;
 
-    DateLimitWriter(ShardLeader leader, LoopServices services, DateFloor floor) {
+    DateLimitWriter(ShardLeader leader, Admission admission, NodeHooks hooks, DateFloor floor) {
+        this.admission = admission;
+        this.hooks = hooks;
         this.leader = leader;
-        this.services = services;
         this.floor = floor;
         appendedLimitSeconds = floor.getLimitSeconds();
         appendedMaxDateSeconds = floor.getMaxDateSeconds();
@@ -57,7 +60,7 @@ public final class DateLimitWriter {
 
     /** Lowers the limit only as far as both the sites' clocks and the operator's {@code signedSeconds} permit. */
     public void handleReset(Caller caller, long signedSeconds) {
-        if (services.isStale(caller)) {
+        if (admission.isStale(caller)) {
             leader.sendReply(caller, new Result.Refused(Result.Cause.STALE));
             return;
         }
@@ -68,12 +71,12 @@ public final class DateLimitWriter {
     }
 
     private long computeLimitSeconds() {
-        return Math.max(1, services.medianWallMillis.applyAsLong(0) / 1000 - LIMIT_LAG_SECONDS);
+        return Math.max(1, hooks.medianWallMillis.applyAsLong(0) / 1000 - LIMIT_LAG_SECONDS);
     }
 
     /** Of two sites that disagree, either may be right. So the later one bounds the dates, and the earlier one the floor. */
     private long computeMaxDateSeconds(long minNowSeconds) {
-        long nowSeconds = Math.max(minNowSeconds, services.medianWallMillis.applyAsLong(Long.MAX_VALUE) / 1000);
+        long nowSeconds = Math.max(minNowSeconds, hooks.medianWallMillis.applyAsLong(Long.MAX_VALUE) / 1000);
         return nowSeconds - LIMIT_LAG_SECONDS + MAX_DATE_LEAD_SECONDS;
     }
 

@@ -6,9 +6,12 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.raft.Replica;
+import wold.routing.Router;
 import wold.runtime.ByteBudget;
+import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
@@ -17,6 +20,7 @@ import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.RequestMemory;
 
 /** A serving leader's log for one term: appends commands, and delays actions and replies until the tail commits. */
 public abstract class LeaderLog {
@@ -49,7 +53,11 @@ public abstract class LeaderLog {
     public final int shard;
     public final long term;
     private final Replica replica;
-    private final LoopServices services;
+    private final LoopContext context;
+    private final Router router;
+    private final Admission admission;
+    private final RequestMemory memory;
+    private final MessageSender sender;
     private final long clockOriginMillis;
     private final long startNanos;
     private @Nullable Waiter firstCommitWaiter;
@@ -62,13 +70,24 @@ public abstract class LeaderLog {
 
     private boolean serving = true;
 
-    LeaderLog(Replica replica, LoopServices services, long shardClockMillis) {
+    LeaderLog(
+            Replica replica,
+            LoopContext context,
+            Router router,
+            Admission admission,
+            RequestMemory memory,
+            MessageSender sender,
+            long shardClockMillis) {
+        this.context = context;
+        this.router = router;
+        this.admission = admission;
+        this.memory = memory;
+        this.sender = sender;
         this.replica = replica;
-        this.services = services;
         shard = replica.getShard();
         term = replica.getTerm();
         clockOriginMillis = shardClockMillis;
-        startNanos = services.context.clock().getNanos();
+        startNanos = context.clock().getNanos();
     }
 
     /** Timers and storage callbacks outlive the term, so they check this first. */
@@ -81,12 +100,12 @@ public abstract class LeaderLog {
     }
 
     public boolean lacksSpace(List<Operation> operations) {
-        return services.admission.lacksSpace(replica, operations);
+        return admission.lacksSpace(replica, operations);
     }
 
     /** Returns the shard's clock. It stood still between the previous leader's last entry and this term. */
     public long getClockMillis() {
-        return clockOriginMillis + (services.context.clock().getNanos() - startNanos) / 1_000_000;
+        return clockOriginMillis + (context.clock().getNanos() - startNanos) / 1_000_000;
     }
 
     public long appendCommand(Command command, boolean urgent) {
@@ -178,7 +197,7 @@ public abstract class LeaderLog {
     }
 
     public void sendReply(Caller caller, Result result) {
-        services.sender.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), result));
+        sender.sendMessage(caller.nodeId(), caller.loopIndex(), new Message.Reply(caller.requestId(), result));
     }
 
     public boolean isQuorumLogSpaceLow() {
@@ -187,19 +206,19 @@ public abstract class LeaderLog {
 
     /** Returns whether the caller's own site can learn of a commit before a reply from here reaches it. */
     public boolean canUseNotice(Caller caller) {
-        return !services.router.isInOwnSite(caller.nodeId()) && replica.formsMajorityWithLeader();
+        return !router.isInOwnSite(caller.nodeId()) && replica.formsMajorityWithLeader();
     }
 
     public void sendNotice(Caller caller, Result result, List<Position> positions, boolean confirmsTerm) {
-        services.sender.sendMessage(
+        sender.sendMessage(
                 caller.nodeId(),
                 caller.loopIndex(),
                 new Message.Notice(caller.requestId(), result, positions, confirmsTerm));
     }
 
     public void requestRetry(Caller caller, boolean mayHaveStarted) {
-        int leaderId = serving ? services.context.nodeId() : PeerStatus.NO_NODE;
-        services.sender.sendMessage(
+        int leaderId = serving ? context.nodeId() : PeerStatus.NO_NODE;
+        sender.sendMessage(
                 caller.nodeId(),
                 caller.loopIndex(),
                 new Message.Retry(caller.requestId(), caller.sendCount(), leaderId, mayHaveStarted));
@@ -294,7 +313,7 @@ public abstract class LeaderLog {
 
     private ByteBudget getBudget(Waiter waiter) {
         return waiter.confirmationRound > 0
-                ? services.memory.getReadBudget(waiter.resultBytes)
-                : services.memory.getWriteBudget(waiter.resultBytes);
+                ? memory.getReadBudget(waiter.resultBytes)
+                : memory.getWriteBudget(waiter.resultBytes);
     }
 }

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.item.KeyLayout;
-import wold.transaction.loop.LoopServices;
+import wold.runtime.LoopContext;
+import wold.time.TimerWheel;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.SnapshotState;
@@ -19,7 +21,9 @@ public final class LeaderSnapshot {
     private static final int MAX_EARLY_KEY_COUNT = 1024;
 
     private final ShardLeader leader;
-    private final LoopServices services;
+    private final LoopContext context;
+    private final TimerWheel timers;
+    private final ByteWriter scratch;
     private SnapshotState state;
 
     /** A new leader starts a full lease, so no safety rule and no stored value depends on a clock. */
@@ -31,11 +35,14 @@ public final class LeaderSnapshot {
     /** The keys whose next write already has its before-image in the current phase. */
     private final Set<byte[]> earlyKeys = new TreeSet<>(Arrays::compareUnsigned);
 
-    public LeaderSnapshot(ShardLeader leader, LoopServices services, AppliedSnapshot applied) {
+    public LeaderSnapshot(
+            ShardLeader leader, LoopContext context, TimerWheel timers, ByteWriter scratch, AppliedSnapshot applied) {
+        this.context = context;
+        this.timers = timers;
+        this.scratch = scratch;
         this.leader = leader;
-        this.services = services;
         state = applied.getState();
-        renewalMillis = services.timers.getNowMillis();
+        renewalMillis = timers.getNowMillis();
         leader.hasOpenSnapshot = state.isOpen();
     }
 
@@ -86,7 +93,7 @@ public final class LeaderSnapshot {
     public void observeEpoch(int epoch) {
         if (epoch == state.epoch() && state.phase() == Phase.OPEN) {
             appendState(state.withPhase(Phase.CUT, getNextIndex()));
-            services.reachFaultPoint("snapshot.afterCutAppended");
+            context.reachFaultPoint("snapshot.afterCutAppended");
         }
     }
 
@@ -100,21 +107,21 @@ public final class LeaderSnapshot {
                     appendRow(change.key(), BeforeImages.EXCLUSION_VERSION, BeforeImages.ABSENT);
                 }
             }
-            services.reachFaultPoint("snapshot.afterExclusionAppended");
+            context.reachFaultPoint("snapshot.afterExclusionAppended");
         }
     }
 
     /** Aborts the snapshot if its lease has ended. */
     public void expireLease() {
-        if (state.isOpen() && services.timers.getNowMillis() - renewalMillis > state.leaseMillis()) {
+        if (state.isOpen() && timers.getNowMillis() - renewalMillis > state.leaseMillis()) {
             appendPhase(Phase.ABORTED);
-            services.reachFaultPoint("snapshot.afterLeaseExpired");
+            context.reachFaultPoint("snapshot.afterLeaseExpired");
         }
     }
 
     public void renewLease(Digest token) {
         if (token.equals(state.token())) {
-            renewalMillis = services.timers.getNowMillis();
+            renewalMillis = timers.getNowMillis();
         }
     }
 
@@ -122,7 +129,7 @@ public final class LeaderSnapshot {
     public void advancePhase(SnapshotState target) {
         if (target.phase() == Phase.OPEN && !state.isOpen() && target.epoch() > state.epoch()) {
             appendState(target.withPhase(Phase.OPENING, getNextIndex())
-                    .withNonce(services.context.random().nextLong()));
+                    .withNonce(context.random().nextLong()));
         }
         if (target.epoch() != state.epoch() || !target.token().equals(state.token())) {
             return;
@@ -166,7 +173,7 @@ public final class LeaderSnapshot {
 
     private void appendRow(byte[] itemKey, long version, byte[] value) {
         var row = new ItemChange(BeforeImages.createKey(state.epoch(), itemKey, version), true, value);
-        leader.appendCommand(new Command.Write(ItemChange.encodeAll(List.of(row), services.scratch)), false);
+        leader.appendCommand(new Command.Write(ItemChange.encodeAll(List.of(row), scratch)), false);
     }
 
     private void appendPhase(Phase phase) {

@@ -2,9 +2,12 @@ package wold.transaction.replica;
 
 import java.util.List;
 import wold.runtime.Generations;
+import wold.time.ClusterClock;
+import wold.time.TimerWheel;
 import wold.time.TimestampClock;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.WatermarkSender;
 import wold.transaction.protocol.Command;
+import wold.transaction.support.BatchClock;
 
 /** Assigns a leader's timestamps, and logs its clock so that the resolved timestamp of an idle shard advances. */
 public final class LeaderTimestamps {
@@ -18,7 +21,9 @@ public final class LeaderTimestamps {
     private static final long MAX_OFFSET_ERROR_MICROS = 2_000;
 
     private final LeaderLog log;
-    private final LoopServices services;
+    private final TimerWheel timers;
+    private final BatchClock markClock;
+    private final WatermarkSender watermarkSender;
     private final TimestampClock clock;
 
     /** The highest timestamp in the tail state. */
@@ -27,14 +32,22 @@ public final class LeaderTimestamps {
     private long nextEntryTimestamp;
     private long loggedOffsetMicros;
 
-    LeaderTimestamps(LeaderLog log, LoopServices services, long loggedTimestamp) {
+    LeaderTimestamps(
+            LeaderLog log,
+            TimerWheel timers,
+            ClusterClock clusterClock,
+            BatchClock markClock,
+            WatermarkSender watermarkSender,
+            long loggedTimestamp) {
+        this.timers = timers;
+        this.markClock = markClock;
+        this.watermarkSender = watermarkSender;
         this.log = log;
-        this.services = services;
-        clock = services.clusterClock.getTimestampClock();
+        clock = clusterClock.getTimestampClock();
         // A recovery can lose the shard's highest timestamps, but all of those belong to earlier generations.
         lastTimestamp =
                 Math.max(loggedTimestamp, TimestampClock.getFirstTimestamp(Generations.getGeneration(log.term)));
-        clock.advanceTo(lastTimestamp, services.markClock.getNanos());
+        clock.advanceTo(lastTimestamp, markClock.getNanos());
     }
 
     /** Returns the timestamp of the next yes vote or plain write, which exceeds every earlier one. May append an entry. */
@@ -65,10 +78,9 @@ public final class LeaderTimestamps {
     private void scheduleClockEntry(long intervalIndex) {
         long delayMicros = intervalIndex * ENTRY_INTERVAL_MICROS - readClock();
         if (delayMicros > 0) {
-            services.timers.scheduleTask(delayMicros / 1_000, () -> scheduleClockEntry(intervalIndex));
+            timers.scheduleTask(delayMicros / 1_000, () -> scheduleClockEntry(intervalIndex));
         } else if (log.isServing()) {
-            int intervalsPerEntry =
-                    Math.ceilDiv(services.watermarkSender.getLedShardCount(), MAX_IDLE_ENTRIES_PER_INTERVAL);
+            int intervalsPerEntry = Math.ceilDiv(watermarkSender.getLedShardCount(), MAX_IDLE_ENTRIES_PER_INTERVAL);
             if (intervalIndex % intervalsPerEntry == 0
                     && readClock() >= nextEntryTimestamp
                     && log.isAcceptingWork()
@@ -80,14 +92,14 @@ public final class LeaderTimestamps {
     }
 
     private void appendClockEntry() {
-        clock.advanceTo(lastTimestamp, services.markClock.getNanos());
+        clock.advanceTo(lastTimestamp, markClock.getNanos());
         loggedOffsetMicros = clock.getOffsetMicros();
         lastTimestamp = Math.max(lastTimestamp, readClock());
         nextEntryTimestamp = (lastTimestamp / ENTRY_INTERVAL_MICROS + 1) * ENTRY_INTERVAL_MICROS;
-        log.appendPeriodicCommand(new Command.AdvanceTimestamp(lastTimestamp, services.markClock.getWallMillis()));
+        log.appendPeriodicCommand(new Command.AdvanceTimestamp(lastTimestamp, markClock.getWallMillis()));
     }
 
     private long readClock() {
-        return clock.getTimestamp(services.markClock.getNanos());
+        return clock.getTimestamp(markClock.getNanos());
     }
 }

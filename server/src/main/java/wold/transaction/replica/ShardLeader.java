@@ -7,16 +7,24 @@ import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.item.HashRange;
 import wold.item.KeyLayout;
 import wold.ledger.TokenLedger;
 import wold.raft.Replica;
+import wold.routing.Router;
 import wold.runtime.Invariants;
+import wold.runtime.LoopContext;
 import wold.runtime.ShardStore;
+import wold.time.ClusterClock;
+import wold.time.TimerWheel;
 import wold.transaction.changelog.StreamStates;
 import wold.transaction.coordinator.Attempt;
-import wold.transaction.loop.LoopServices;
+import wold.transaction.loop.Admission;
+import wold.transaction.loop.MessageSender;
+import wold.transaction.loop.NodeHooks;
+import wold.transaction.loop.WatermarkSender;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.Vote;
@@ -26,6 +34,8 @@ import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.BatchClock;
+import wold.transaction.support.RequestMemory;
 import wold.transaction.support.SweepList;
 
 /**
@@ -78,20 +88,47 @@ public final class ShardLeader extends LeaderLog {
     private int highestDroppedTableId;
     private boolean hasOpenStream;
 
-    public ShardLeader(Replica replica, LoopServices services, ShardState state, Consumer<ShardLeader> scheduleSweep) {
-        super(replica, services, state.getLedger().getClockMillis());
+    public ShardLeader(
+            Replica replica,
+            LoopContext context,
+            Router router,
+            TimerWheel timers,
+            ClusterClock clusterClock,
+            BatchClock markClock,
+            Admission admission,
+            RequestMemory memory,
+            WatermarkSender watermarkSender,
+            ByteWriter scratch,
+            MessageSender sender,
+            NodeHooks hooks,
+            ShardState state,
+            Consumer<ShardLeader> scheduleSweep) {
+        super(
+                replica,
+                context,
+                router,
+                admission,
+                memory,
+                sender,
+                state.getLedger().getClockMillis());
         this.state = state;
         this.scheduleSweep = scheduleSweep;
         store = state.getStore();
         // A shard without a logged range is new, was reset, or has data of an earlier release.
         range = Objects.requireNonNullElseGet(
-                state.getRange(), () -> services.router.getRanges().getRange(shard));
+                state.getRange(), () -> router.getRanges().getRange(shard));
         startHash = range.start();
         endHash = range.end();
         ledger = state.getLedger();
-        dateLimit = new DateLimitWriter(this, services, ledger.getDateFloor());
-        snapshot = new LeaderSnapshot(this, services, state.getSnapshot());
-        timestamps = new LeaderTimestamps(this, services, state.getTimestamps().getLastTimestamp());
+        dateLimit = new DateLimitWriter(this, admission, hooks, ledger.getDateFloor());
+        snapshot = new LeaderSnapshot(this, context, timers, scratch, state.getSnapshot());
+        timestamps = new LeaderTimestamps(
+                this,
+                timers,
+                clusterClock,
+                markClock,
+                watermarkSender,
+                state.getTimestamps().getLastTimestamp());
         state.getFenceTermsByShard()
                 .forEachLong((coordinatorShard, fenceTerm) -> addFence((int) coordinatorShard, fenceTerm));
         minMapVersion = state.getMinMapVersion();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
@@ -15,13 +16,13 @@ import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
 import wold.time.TimerWheel;
 import wold.transaction.loop.Admission;
-import wold.transaction.loop.LoopServices;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.ResendContext;
 import wold.transaction.protocol.Result;
+import wold.transaction.support.TransactionSettings;
 
 /** The ledgers of a loop's leaders in their tail state: the applied records, under those that are not yet applied. */
 @SuppressWarnings("ReferenceEquality")
@@ -43,11 +44,12 @@ public final class TailTokens {
     private final Map<Caller, Integer> loadingBytesByCaller = new HashMap<>();
     private int loadingBytes;
 
-    public TailTokens(LoopServices services) {
-        timers = services.timers;
-        policy = services.policy;
-        admission = services.admission;
-        retentionMillis = services.settings.tokenRetentionMillis();
+    public TailTokens(
+            TimerWheel timers, AdmissionPolicy policy, Admission admission, Supplier<TransactionSettings> settings) {
+        this.timers = timers;
+        this.policy = policy;
+        this.admission = admission;
+        retentionMillis = settings.get().tokenRetentionMillis();
     }
 
     /** Returns the newest entry of {@code token}, which may need {@link #loadEntry}. Only that of a node's own request ends with its expiry. */
@@ -191,15 +193,6 @@ public final class TailTokens {
 
     private static Result decodeResult(byte[] outcome) {
         return ((Outcome.Final) Outcome.decode(outcome)).result();
-    }
-
-    /** Returns whether an outcome may include {@code item}. */
-    public static boolean canRecordItem(LoopServices services, byte @Nullable [] item) {
-        return item == null
-                || item.length <= TokenLedger.MAX_INLINE_BYTES
-                || services.policy.checkSpilledOutcome(
-                                item.length, services.ledgerPages.getSpilledBytes(), services.settings.maxLedgerBytes())
-                        == null;
     }
 
     /** Sends a result that depends on the token's ledger entry. */

@@ -5,26 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.codec.ByteWriter;
-import wold.item.ShardRanges;
-import wold.load.AdmissionLevel;
-import wold.load.LoadControl;
-import wold.load.NodeLevels;
 import wold.raft.Replica;
 import wold.routing.Router;
-import wold.runtime.FaultInjector;
-import wold.runtime.LoopContext;
-import wold.runtime.LoopStorage;
-import wold.runtime.ManualClock;
 import wold.runtime.Outbox;
-import wold.time.ClusterClock;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Position;
-import wold.transaction.support.RequestMemory;
-import wold.transaction.support.TransactionSettings;
 
 class CommitWatchesTest implements Outbox {
     private static final Position POSITION = new Position(0, 3, 10);
@@ -43,7 +31,7 @@ class CommitWatchesTest implements Outbox {
                 "hasVerifiedLeader", true,
                 "isCommitted", true));
         Replica replica = createStub(Replica.class, resultsByMethod);
-        CommitWatches watches = createServices().watches;
+        CommitWatches watches = new CommitWatches(new MessageSender(this, createStub(Router.class, Map.of())));
         var pending = watches.addWatch(replica, null, GATEWAY_ID, new Message.Watch(1, 0, POSITION, isRead));
 
         resultsByMethod.put("getCommitIndex", POSITION.index());
@@ -61,26 +49,6 @@ class CommitWatchesTest implements Outbox {
     @Override
     public void endMessage() {
         messageCount++;
-    }
-
-    private LoopServices createServices() {
-        var clock = new ManualClock();
-        var context = new LoopContext(1, 0, 1, clock, new SplittableRandom(1), Runnable::run, FaultInjector.NONE);
-        TransactionSettings settings = TransactionSettings.DEFAULT;
-        return new LoopServices(
-                context,
-                this,
-                createStub(Router.class, Map.of()),
-                createStub(LoopStorage.class, Map.of()),
-                new LoadControl(
-                        context,
-                        new AdmissionLevel(1),
-                        new NodeLevels(context, () -> ShardRanges.createEqual(1), _ -> 1),
-                        settings.getMaxQueueNanos()),
-                new Watermarks(2),
-                new RequestMemory(settings.maxRequestBytes()),
-                new ClusterClock(clock),
-                settings);
     }
 
     private static <T> T createStub(Class<T> type, Map<String, Object> resultsByMethod) {

@@ -1,0 +1,19 @@
+package wold.transaction.loop;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/** What the commit protocol needs from the layers above it, which are created later and set these fields. */
+public final class NodeHooks {
+
+    /** Takes an encoded command for the cluster map, and the receiver of its encoded reply. */
+    public BiConsumer<byte[], Consumer<byte[]>> mapCommandHandler = (_, _) -> {};
+
+    /** The sites' median wall time that is nearest to the operand, or 0 while it is unknown. */
+    public LongUnaryOperator medianWallMillis = _ -> 0;
+    /** Fetches the current range table for the router, after a shard has refused what it does not own. */
+    public Runnable refreshRanges = () -> {};
+
+    public boolean hasRelays;
+}
