@@ -70,6 +70,16 @@ congestion at 10,000/s, so that guess was wrong. A stripe's round trip does incl
 | Stripe threads encrypt and write the pieces | µs per purchase that left the leader's loop, with those threads' wake-ups | | 10 |
 | After congestion, the window grows by an eighth per 100 ms | The queue of a full `ModelLink` after 10 s, 16 seeds | 0 to 121 ms | 1 to 39 ms |
 
+Three alternating runs of `loss-1` at 12,000/s, with a profiler, without a warm-up, and on cores that other programs used too. Every audit passed.
+
+| | before | after |
+| --- | --- | --- |
+| % on time (target: 99) | 99.2, 87.3, 93.1 | 99.996, **91.3, 98.8** |
+| The leader's loop, µs per purchase for sending pieces | 15.0, 17.8, 13.1 | 5.7, 4.6, 5.8 |
+| Its stripe thread | | 10.5, 8.8, 10.7 |
+
+So the work moved to the second core, and its sum did not fall. A one-core node gains nothing.
+
 The test of that queue had sampled one instant, and would have failed with 7 of the 16 seeds. It now samples for 5 s.
 
 The first version of the stripe threads built a stripe's pipeline on the loop. The handshake then sometimes bypassed TLS, and the peer closed the stripe.
