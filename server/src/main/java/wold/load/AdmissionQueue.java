@@ -18,6 +18,9 @@ import wold.time.Clock;
  * </ul>
  *
  * <p>Writes also wait while they are ahead of the running checkpoint.
+ *
+ * <p>The backlog of a failover or a pause drains by itself, and refusing it would make it late. So a loop earns burst credit
+ * while it has no backlog. Until a backlog has used that up, only the budget applies (journal/leader-changes.md).
  */
 public final class AdmissionQueue {
     /** Allows larger batches, and a sixth more capacity, than a budget of 2 ms (journal/load-control.md). */
@@ -36,6 +39,12 @@ public final class AdmissionQueue {
      * pause counts as queueing delay (journal/checkpoint-pacing.md).
      */
     private static final long CHECKPOINT_PAUSE_NANOS = 160_000_000;
+
+    /** Exceeds the time in which a loop at 70% of its capacity drains the backlog of a site's failover. */
+    static final long MAX_BURST_CREDIT_NANOS = MILLISECONDS.toNanos(1_500);
+
+    /** Credit is earned this many times more slowly than it is used. */
+    private static final int BURST_CREDIT_DIVISOR = 2;
 
     /** The leader site's CPU time for a write. */
     private static final long WRITE_COST_NANOS = 4_000;
@@ -66,6 +75,7 @@ public final class AdmissionQueue {
     private long previousLagNanos;
     private long spentNanos;
     private long queuedCostNanos;
+    private long burstCreditNanos;
     private int unfinishedCount;
     private boolean hasCheckpointBacklog;
 
@@ -133,7 +143,7 @@ public final class AdmissionQueue {
             // FIFO order has the shortest maximum wait. If some writes will expire in any order, they should be the
             // oldest.
             boolean isNewestFirst =
-                    !writes.isEmpty() && estimateDrainNanos() > writes.getLast().arrivalNanos + maxWaitNanos - nowNanos;
+                    !writes.isEmpty() && !hasBurstCredit() && estimateDrainNanos() > writes.getLast().arrivalNanos + maxWaitNanos - nowNanos;
             while (!writes.isEmpty() && hasRoom()) {
                 retryWrite(isNewestFirst ? writes.removeLast() : writes.removeFirst(), Decision.START);
             }
@@ -175,7 +185,16 @@ public final class AdmissionQueue {
         previousLagNanos = lagNanos;
     }
 
-    void finishInterval(long elapsedNanos) {
+    /** Returns whether a backlog still counts as a burst, and not as an overload. */
+    boolean hasBurstCredit() {
+        return burstCreditNanos > 0 && !hasCheckpointBacklog;
+    }
+
+    /** {@code isShedding} says whether gateways refuse requests for this node, which hides the backlog. */
+    void finishInterval(long elapsedNanos, boolean isShedding) {
+        boolean hasBacklog = isShedding || isWindowFull() || getDelayNanos() > AdmissionLevel.TARGET_DELAY_NANOS / 2;
+        burstCreditNanos = Math.clamp(
+                burstCreditNanos + (hasBacklog ? -elapsedNanos : elapsedNanos / BURST_CREDIT_DIVISOR), 0, MAX_BURST_CREDIT_NANOS);
         historyNanos.addValue(elapsedNanos);
         historyNanos.startInterval();
         finishedCount.startInterval();
@@ -203,7 +222,11 @@ public final class AdmissionQueue {
     }
 
     private boolean isWindowOpen() {
-        return !hasCheckpointBacklog && unfinishedCount < MIN_WINDOW + finishedCount.getSum();
+        return hasBurstCredit() || (!hasCheckpointBacklog && !isWindowFull());
+    }
+
+    private boolean isWindowFull() {
+        return unfinishedCount >= MIN_WINDOW + finishedCount.getSum();
     }
 
     private void retryWrite(QueuedWrite write, Decision decision) {

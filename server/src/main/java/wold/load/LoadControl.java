@@ -106,10 +106,11 @@ public final class LoadControl {
             return;
         }
         intervalStartNanos = nowNanos;
-        queue.finishInterval(elapsedNanos);
+        queue.finishInterval(elapsedNanos, getLevel() < AdmissionPolicy.MAX_RANK);
         long inputDelayNanos = Math.max(lagMeter.getMeanNanos(), readDelayNanos);
         long delayNanos = Math.min(inputDelayNanos + queue.getDelayNanos(), maxWaitNanos);
-        levels.finishInterval(level.updateLevel(context.loopIndex(), delayNanos, elapsedNanos), nowNanos);
+        long lastingDelayNanos = queue.hasBurstCredit() ? Math.min(inputDelayNanos, delayNanos) : delayNanos;
+        levels.finishInterval(level.updateLevel(context.loopIndex(), lastingDelayNanos, elapsedNanos), nowNanos);
         informedGateways.clear();
         long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
         boolean isDelayed = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2;

@@ -268,7 +268,8 @@ public final class ShardRouter implements Router {
         }
     }
 
-    private int getLocalLeaderId(int shard) {
+    @Override
+    public int getLocalLeaderId(int shard) {
         int leaderId = localReplicas.getLeaderId(shard);
         boolean unusable = leaderId == NO_NODE
                 || (leaderId == refutedIdByShard[shard] && clock.getNanos() < refutedUntilNanosByShard[shard])

@@ -29,6 +29,7 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     private long tickDueNanos;
     private long chargedNanos;
     private long totalChargedNanos;
+    private long totalBusyNanos;
     private long busyUntilNanos;
     private int startedTaskCount = Integer.MAX_VALUE;
 
@@ -80,14 +81,16 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
         scheduleTick(scheduler.random.nextLong(settings.tickNanos()));
     }
 
-    void chargeCpu(long nanos) {
-        chargedNanos += nanos;
+    public void chargeCpu(long nanos) {
+        long busyNanos = (long) (nanos / process.machine.cpuShare);
+        chargedNanos += busyNanos;
+        totalBusyNanos += busyNanos;
         totalChargedNanos += nanos;
     }
 
     @Override
     public ThreadTimes readThreadTimes() {
-        return new ThreadTimes(totalChargedNanos, totalChargedNanos);
+        return new ThreadTimes(totalChargedNanos, totalBusyNanos);
     }
 
     @Override

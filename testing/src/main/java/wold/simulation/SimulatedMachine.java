@@ -41,6 +41,9 @@ public final class SimulatedMachine {
     /** The CPU time of a step of the commit protocol, such as a vote or a decision. At 0, work takes no time. */
     public long stepCostNanos;
 
+    /** The share of a core that a loop gets while it has work. Other processes take the rest. */
+    public double cpuShare = 1;
+
     /** The time for which each byte that a checkpoint or a merge writes occupies their thread, with its wait for a core. */
     public long checkpointByteCostNanos;
 
@@ -84,7 +87,7 @@ public final class SimulatedMachine {
         return process;
     }
 
-    boolean isRunning() {
+    public boolean isRunning() {
         return process != null;
     }
 
