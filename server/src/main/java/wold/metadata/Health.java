@@ -16,6 +16,7 @@ import wold.routing.Topology;
  *     more slowly while work queues for another reason; and falls otherwise
  * @param cpuPercent the share of the time in which it ran
  * @param busyPercent the share of the time in which it ran or was prevented from running
+ * @param cpuSharePercent the share of its busy time in which it ran, as the median of the last half second
  * @param lagMillis how late its recent ticks ran
  * @param admittedPercent the share of first attempts that its gateway admits, by the levels of all nodes
  */
@@ -25,9 +26,10 @@ public record Health(
         int saturatedMillis,
         int cpuPercent,
         int busyPercent,
+        int cpuSharePercent,
         int lagMillis,
         int admittedPercent) {
-    public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, 0, 100);
+    public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, 100, 0, 100);
 
     /** The bound of {@code saturatedMillis}. */
     public static final int MAX_SATURATED_MILLIS = 2_750;
@@ -35,11 +37,26 @@ public record Health(
     /** Longer than the backlog of a pause or of a step in the load lasts. */
     private static final int SUSTAINED_SATURATION_MILLIS = 2_500;
 
-    private static final int STARVED_SATURATION_MILLIS = 1_750;
+    private static final int STARVED_SATURATION_MILLIS = 300;
     private static final int NEGLIGIBLE_SATURATION_MILLIS = 250;
     private static final int MIN_CPU_BOUND_PERCENT = 50;
 
-    /** Returns whether the saturation has outlasted the backlog of a pause and, unless {@code isStarved}, of a step in the load. */
+    /** A loop is starved below this percentage of a peer's CPU share, and until it has reached the next one. */
+    private static final int STARVED_SHARE_PERCENT = 65;
+
+    private static final int RECOVERED_SHARE_PERCENT = 75;
+
+    /** Compares with {@code peer}, because nodes that share cores all lose time, and gain nothing from moving leaders. */
+    public boolean isStarved(Health peer, boolean wasStarved) {
+        return 100 * cpuSharePercent < (wasStarved ? RECOVERED_SHARE_PERCENT : STARVED_SHARE_PERCENT) * peer.cpuSharePercent;
+    }
+
+    /** Returns whether a loop with these values should lose its leaders to a healthy peer. */
+    public static boolean isDelayedByStarvation(long saturatedMillis, int cpuSharePercent) {
+        return saturatedMillis >= STARVED_SATURATION_MILLIS && cpuSharePercent < STARVED_SHARE_PERCENT;
+    }
+
+    /** Unless {@code isStarved}, the saturation must outlast the backlog of a pause or of a step in the load. */
     public boolean isSaturated(boolean isStarved) {
         return saturatedMillis >= (isStarved ? STARVED_SATURATION_MILLIS : SUSTAINED_SATURATION_MILLIS);
     }
@@ -69,6 +86,7 @@ public record Health(
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readVarint(),
+                reader.readVarint(),
                 reader.readVarint());
     }
 
@@ -77,7 +95,7 @@ public record Health(
             writer.writeVarint(unreadyCount);
         }
         writer.writeVarint(leaderCount).writeVarint(saturatedMillis);
-        writer.writeVarint(cpuPercent).writeVarint(busyPercent);
+        writer.writeVarint(cpuPercent).writeVarint(busyPercent).writeVarint(cpuSharePercent);
         writer.writeVarint(lagMillis).writeVarint(admittedPercent);
     }
 
@@ -90,6 +108,7 @@ public record Health(
                 Math.max(saturatedMillis, other.saturatedMillis),
                 Math.max(cpuPercent, other.cpuPercent),
                 Math.max(busyPercent, other.busyPercent),
+                Math.min(cpuSharePercent, other.cpuSharePercent),
                 Math.max(lagMillis, other.lagMillis),
                 Math.min(admittedPercent, other.admittedPercent));
     }

@@ -204,6 +204,10 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
             process.scheduleTask(getBusyNanos(), this::runTick);
             return;
         }
+        // Even a loop without work waits for a core after each wake-up.
+        long wakeUpNanos = (long) ((1 - process.machine.cpuShare) * settings.tickNanos() / 3);
+        chargedNanos += wakeUpNanos;
+        totalBusyNanos += wakeUpNanos;
         runTasks(Math.min(startedTaskCount, tasks.size()));
         getNodeLoop().tick(scheduler.getNanos() - tickDueNanos);
         if (gateway != null) {

@@ -33,9 +33,6 @@ public final class LeaderShedder {
     /** While the other leaders have no headroom either, leaders return up to this limit. */
     private static final int PEAK_BUSY_PERCENT = 95;
 
-    /** A loop is starved if it runs for less than this fraction of its busy time, relative to a peer. */
-    private static final double STARVED_CPU_FRACTION = 0.65;
-
     /** A node that is not starved sheds only if it lags this many times more than the others. */
     private static final int MIN_LAG_FACTOR = 4;
 
@@ -61,6 +58,9 @@ public final class LeaderShedder {
     private static final class HomeNode {
         /** In the order in which they are shed. */
         final List<Integer> shards = new ArrayList<>();
+
+        /** Whether the node has been starved since it shed leaders. It carried all of them before, so they return together. */
+        boolean wasStarved;
 
         long shedCount;
         long nextStepNanos = Long.MIN_VALUE;
@@ -153,7 +153,9 @@ public final class LeaderShedder {
                                 * settings.getHeartbeatIntervalNanos(
                                         topology.getNodes().size());
             }
-            boolean isStarved = isStarved(health, getAlternateHealth(topology, home.shards.getFirst()));
+            Health alternateHealth = getAlternateHealth(topology, home.shards.getFirst());
+            boolean isStarved = alternateHealth != null && health.isStarved(alternateHealth, home.wasStarved);
+            home.wasStarved = home.shedCount > 0 && (home.wasStarved || isStarved);
             boolean isOutlier = isSupermajority(
                     homeByNodeId.keySet().stream()
                             .filter(otherId -> !otherId.equals(nodeId))
@@ -167,7 +169,7 @@ public final class LeaderShedder {
                             || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
                 home.shards.stream()
                         .filter(shard -> !current.get(shard)
-                                && canAcceptLeader(getAlternateHealth(topology, shard), health, isStarved))
+                                && canShedLeader(topology, shard, health, isStarved))
                         .limit(Math.ceilDiv(
                                 home.shards.size(), isStarved || !health.isCpuBound() ? 1 : SHED_STEP_COUNT))
                         .forEach(planned::set);
@@ -176,7 +178,7 @@ public final class LeaderShedder {
                     && nowNanos >= home.earliestReturnNanos) {
                 home.shards.reversed().stream()
                         .filter(current::get)
-                        .limit(computeReturnCount(
+                        .limit(home.wasStarved && !isStarved ? home.shedCount : computeReturnCount(
                                 home,
                                 isStarved ? health.getUtilizationPercent() : health.busyPercent(),
                                 othersHaveHeadroom))
@@ -195,21 +197,16 @@ public final class LeaderShedder {
         return getHealth.apply(topology.getSubstituteId(shard, nodeId -> getHealth.apply(nodeId) != null));
     }
 
-    private static boolean canAcceptLeader(@Nullable Health target, Health source, boolean isSourceStarved) {
-        return target != null && target.isResponsive() && (isSourceStarved || hasLowerLag(target, source));
+    /** The third site is not sized to lead, and is furthest away, so it takes no leaders that only their own load saturates. */
+    private boolean canShedLeader(Topology topology, int shard, Health source, boolean isSourceStarved) {
+        Health target = getAlternateHealth(topology, shard);
+        boolean isThirdSite = getHealth.apply(topology.getFirstReplica(shard, topology.getLeaderPlacement().getAlternateSite(shard))) == null;
+        return target != null && target.isResponsive() && (isSourceStarved || (hasLowerLag(target, source) && !(isThirdSite && source.isCpuBound())));
     }
 
     /** While all nodes lag, one can be just above the threshold of saturation, and the others just below it. */
     private static boolean hasLowerLag(Health health, Health saturatedHealth) {
         return health.lagMillis() <= Math.max(NEGLIGIBLE_LAG_MILLIS, saturatedHealth.lagMillis() / MIN_LAG_FACTOR);
-    }
-
-    /** Compares with {@code peer}, because nodes that share cores all lose time, and gain nothing from shedding. */
-    private static boolean isStarved(Health health, @Nullable Health peer) {
-        return peer != null
-                && health.busyPercent() - health.cpuPercent() > 100 * (1 - STARVED_CPU_FRACTION)
-                && health.cpuPercent() * peer.busyPercent()
-                        < STARVED_CPU_FRACTION * health.busyPercent() * peer.cpuPercent();
     }
 
     private static boolean isSupermajority(long count, int totalCount) {

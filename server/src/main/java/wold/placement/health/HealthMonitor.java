@@ -39,6 +39,8 @@ public final class HealthMonitor {
     private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
 
     private final Map<Integer, Health> healthByLoopIndex = new HashMap<>();
+    private final CpuShareMeter cpuShare = new CpuShareMeter();
+    private Runnable onStarvation = () -> {};
     private Health sentHealth = Health.IDLE;
     private ResourceMeter meter = ResourceMeter.NONE;
     private ThreadTimes reportedTimes = new ThreadTimes(0, 0);
@@ -54,6 +56,12 @@ public final class HealthMonitor {
         tickNanos = context.getNanos();
         reportNanos = tickNanos;
         context.schedulePeriodic(context.settings().heartbeatIntervalNanos(), this::reportChange);
+        context.schedulePeriodic(CpuShareMeter.SAMPLE_INTERVAL_NANOS, this::sampleCpuShare);
+    }
+
+    /** {@code listener} runs on the control loop when the starvation of a loop has begun to delay clients. */
+    void setStarvationListener(Runnable listener) {
+        onStarvation = listener;
     }
 
     public void setMeter(ResourceMeter newMeter) {
@@ -85,12 +93,27 @@ public final class HealthMonitor {
     }
 
     public void handleReport(LoopHealth report) {
-        healthByLoopIndex.put(report.loopIndex(), report.health());
+        Health previous = healthByLoopIndex.put(report.loopIndex(), report.health());
+        if (previous != null && !isUrgent(previous) && isUrgent(report.health())) {
+            onStarvation.run();
+        }
     }
 
     /** Merges the health of all loops. Valid only on the control loop, which receives their reports. */
     Health getNodeHealth() {
         return healthByLoopIndex.values().stream().reduce(Health.IDLE, Health::mergeWith);
+    }
+
+    private static boolean isUrgent(Health health) {
+        return Health.isDelayedByStarvation(health.saturatedMillis(), health.cpuSharePercent());
+    }
+
+    private void sampleCpuShare() {
+        cpuShare.recordSample(meter.readThreadTimes());
+        if (sentHealth.leaderCount() > 0 && !isUrgent(sentHealth)
+                && Health.isDelayedByStarvation(NANOSECONDS.toMillis(saturatedNanos), cpuShare.getSharePercent())) {
+            reportChange();
+        }
     }
 
     private void reportChange() {
@@ -128,6 +151,7 @@ public final class HealthMonitor {
                 (int) NANOSECONDS.toMillis(saturatedNanos),
                 smoothPercent(sentHealth.cpuPercent(), cpuNanos, elapsedNanos),
                 smoothPercent(sentHealth.busyPercent(), busyNanos, elapsedNanos),
+                cpuShare.getSharePercent(),
                 (sentHealth.lagMillis() + (int) NANOSECONDS.toMillis(lagNanos)) / 2,
                 admittedPercent);
     }

@@ -46,15 +46,20 @@ public final class HeartbeatReporter {
 
     /** Called on one loop of the node. */
     public void startHeartbeats(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
+        health.setStarvationListener(() -> sendHeartbeat(collector, health, isDiskFull));
         context.scheduleWithJitter(
-                context.settings().heartbeatIntervalNanos(), () -> sendHeartbeat(collector, health, isDiskFull));
+                context.settings().heartbeatIntervalNanos(), () -> repeatHeartbeat(collector, health, isDiskFull));
+    }
+
+    private void repeatHeartbeat(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
+        long intervalNanos =
+                context.settings().getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
+        context.scheduleOnce(intervalNanos, () -> repeatHeartbeat(collector, health, isDiskFull));
+        sendHeartbeat(collector, health, isDiskFull);
     }
 
     private void sendHeartbeat(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
         Topology topology = context.getTopology();
-        long intervalNanos =
-                context.settings().getHeartbeatIntervalNanos(topology.getNodes().size());
-        context.scheduleOnce(intervalNanos, () -> sendHeartbeat(collector, health, isDiskFull));
         if (topology.hasMember(context.self())
                 && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
             collector.sendOwnHeartbeat(new Heartbeat(

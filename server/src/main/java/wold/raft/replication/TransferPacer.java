@@ -24,6 +24,10 @@ public final class TransferPacer {
 
     /** Returns whether a transfer may start now, and if so counts it. */
     public boolean tryAcquireTransfer(boolean isShed, Progress target) {
+        if (isShed && loop.isLagging() && !target.isLagging()) {
+            // The transactions of these shards are delayed already, and their backlog grows until they have moved.
+            return true;
+        }
         if (loop.nowNanos < nextTransferNanos) {
             return false;
         }

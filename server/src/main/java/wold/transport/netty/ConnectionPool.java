@@ -71,6 +71,7 @@ final class ConnectionPool {
         }
         if (poolIndex != Network.PROBE_POOL && network.isUnusable(nodeId)) {
             network.droppedFrames.increment();
+            network.getReceiver().onConnectionFailed(nodeId);
             return;
         }
         PeerConnection connection = connectionByNodeId.get(nodeId);

@@ -17,6 +17,14 @@ public final class RetransmissionRate {
     /** More than one connection retransmits during an outage. */
     private static final int MIN_UNUSABLE_RETRANSMISSIONS = 10;
 
+    private static final double ONSET_DECAY_NANOS = 0.1e9;
+    /** The retransmissions after a short outage end sooner. */
+    private static final long MIN_COLLAPSE_NANOS = 150_000_000;
+    /** The time that probes need to confirm a collapse. */
+    private static final long COLLAPSE_HOLD_NANOS = 5_000_000_000L;
+    /** Bounds the harm of a congested link whose collapses the probes do not confirm. */
+    private static final long MIN_COLLAPSE_INTERVAL_NANOS = 60_000_000_000L;
+
     private static final class DecayingCounts {
         double packetCount;
         double retransmissionCount;
@@ -31,16 +39,21 @@ public final class RetransmissionRate {
         }
     }
 
+    private final DecayingCounts onset = new DecayingCounts();
     private final DecayingCounts recent = new DecayingCounts();
     private final DecayingCounts sustained = new DecayingCounts();
     private final @Nullable RetransmissionRate peerRate;
     private long sampleNanos;
     private boolean isUnusable;
+    private boolean isCollapsing;
+    private long collapseStartNanos;
+    private volatile long collapseNanos;
 
     /** {@code peerRate} gets the samples of all links to the same peer, so a link with few packets learns of a loss too. */
     public RetransmissionRate(@Nullable RetransmissionRate peerRate, long nowNanos) {
         this.peerRate = peerRate;
         sampleNanos = nowNanos;
+        collapseNanos = nowNanos - MIN_COLLAPSE_INTERVAL_NANOS;
     }
 
     public synchronized void recordPackets(long nowNanos, long packetCount, long retransmissionCount) {
@@ -54,6 +67,30 @@ public final class RetransmissionRate {
         isUnusable = isUnusable
                 ? recent.computeRate() > USABLE_RATE
                 : recent.computeRate() >= UNUSABLE_RATE && recent.retransmissionCount >= MIN_UNUSABLE_RETRANSMISSIONS;
+        if (peerRate == null) {
+            onset.addSample(Math.exp(-elapsedNanos / ONSET_DECAY_NANOS), packetCount, retransmissionCount);
+            detectCollapse();
+        }
+    }
+
+    /** A burst that overflows a queue causes as many retransmissions, but its packet rate is above the usual one. */
+    private void detectCollapse() {
+        boolean wasCollapsing = isCollapsing;
+        isCollapsing = onset.computeRate() >= UNUSABLE_RATE
+                && (wasCollapsing || onset.retransmissionCount >= MIN_UNUSABLE_RETRANSMISSIONS)
+                && onset.packetCount / ONSET_DECAY_NANOS < sustained.packetCount / SUSTAINED_DECAY_NANOS;
+        if (!wasCollapsing) {
+            collapseStartNanos = sampleNanos;
+        } else if (isCollapsing
+                && sampleNanos - collapseStartNanos >= MIN_COLLAPSE_NANOS
+                && sampleNanos - collapseNanos >= MIN_COLLAPSE_INTERVAL_NANOS) {
+            collapseNanos = sampleNanos;
+        }
+    }
+
+    /** Returns whether a heavy loss has just reduced the throughput. A busy link shows that seconds before probes do. */
+    public boolean hasCollapsed(long nowNanos) {
+        return nowNanos - collapseNanos < COLLAPSE_HOLD_NANOS;
     }
 
     /** Returns the rate over about a second before the last sample. */
