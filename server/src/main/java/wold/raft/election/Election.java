@@ -49,6 +49,7 @@ public final class Election {
     private long campaignNanos;
     private long lowPriorityUntilNanos;
     private long requestNanos;
+    private long nextLogTailNanos;
 
     private int requestCount;
     private int leaderlessTermCount;
@@ -68,6 +69,7 @@ public final class Election {
         votes = null;
         hasYielded = false;
         lowPriorityUntilNanos = 0;
+        nextLogTailNanos = 0;
     }
 
     public void onLeaderFound() {
@@ -167,10 +169,7 @@ public final class Election {
         } else if (isEligible) {
             grantVote(candidateId, request);
         } else if (request.isPreVote() && order > 0 && canSendLogTail(candidateId, request)) {
-            var span = new ByteWriter(0);
-            group.log.writeSpan(span, request.lastIndex(), group.log.getLastIndex());
-            group.sendMessage(
-                    candidateId, new RaftMessage.LogTail(createBallot(true, request.nonce()), span.toByteArray()));
+            sendLogTail(candidateId, request);
             yieldToCandidate(candidateId, false);
         } else if (request.isPreVote() && order > 0 && votes == null && canCampaign()) {
             // The candidate has lost the leader and its log is behind, so its request amounts to a granted pre-vote.
@@ -231,6 +230,17 @@ public final class Election {
                 && log.hasPosition(group.getTerm(), request.lastIndex())
                 && group.getConfigurationIndex() <= request.lastIndex()
                 && !log.exceedsByteCount(request.lastIndex(), log.getLastIndex(), loop.settings.maxAppendBytes());
+    }
+
+    /** A request is repeated several times per round trip, and a tail for each copy would delay the votes behind them. */
+    private void sendLogTail(int candidateId, Ballot request) {
+        if (loop.nowNanos >= nextLogTailNanos) {
+            nextLogTailNanos = loop.nowNanos + loop.getPeer(candidateId).getReplyTimeoutNanos() * 3 / 4;
+            var span = new ByteWriter(0);
+            group.log.writeSpan(span, request.lastIndex(), group.log.getLastIndex());
+            group.sendMessage(
+                    candidateId, new RaftMessage.LogTail(createBallot(true, request.nonce()), span.toByteArray()));
+        }
     }
 
     private void yieldToCandidate(int candidateId, boolean isCandidateAhead) {
