@@ -18,8 +18,8 @@ final class LeaderSiteSelector {
     private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(5);
     private static final int MIN_GAIN_PERCENT = 15;
 
-    /** Below this share of the shards, moving every leader costs more than it gains. */
-    static final double MIN_UNAVAILABLE_FRACTION = 0.05;
+    /** Up to this share of the shards, which is one node of four, only their own leaders move (journal/leader-changes.md). */
+    static final double MIN_UNAVAILABLE_FRACTION = 0.3;
     /** In a busy cluster a few replicas are behind at any time, which must not prevent the return to the preferred order. */
     private static final double RETURN_TOLERANCE_FRACTION = 0.01;
 
