@@ -284,6 +284,10 @@ public final class Topology {
         return getCandidateRank(shard, nodeId) < candidatesByShard[shard].length;
     }
 
+    public boolean hasCommonShard(int nodeId, int otherId) {
+        return IntStream.range(0, getGroupCount()).anyMatch(shard -> isCandidate(shard, nodeId) && isCandidate(shard, otherId));
+    }
+
     public List<Move> getMoves() {
         return moves;
     }

@@ -137,6 +137,7 @@ final class NodeFactory {
             Files.deleteIfExists(config.getFormat2WitnessFile());
             network.setMembershipCheck(
                     identity -> findMembershipConflict(node.getMap().topology(), identity));
+            network.setReplicaPeers(peerId -> node.getMap().topology().hasCommonShard(config.identity().self().id(), peerId));
             return node;
         } catch (IllegalStateException exception) {
             throw new StartupException(

@@ -39,6 +39,9 @@ final class ConnectionPool {
     private static final int CONNECT_TIMEOUT_MILLIS = 700;
 
     private static final int TCP_USER_TIMEOUT_MILLIS = 2000;
+    /** Most stripes of a busy link are its reserve for packet loss, which a standby link does without. */
+    private static final int STANDBY_STRIPE_DIVISOR = 3;
+
     private static final long RECONNECT_DELAY_MILLIS = 100;
     private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
     private static final WriteBufferWaterMark SEND_QUEUE_BYTES = new WriteBufferWaterMark(24 << 20, 32 << 20);
@@ -171,6 +174,15 @@ final class ConnectionPool {
         var link = new StripedLink(this, policy, primary, peer.nodeId(), peerLinkId);
         linkById.put(linkId, link);
         return link;
+    }
+
+    /**
+     * The link between two followers is idle until a failover gives it the traffic of the busiest link. Handshakes and slow
+     * start would then take most of a second.
+     */
+    int computeStandbyStripeCount(int peerId) {
+        int count = linkById.values().stream().mapToInt(StripedLink::getStripeCount).max().orElse(0) / STANDBY_STRIPE_DIVISOR;
+        return count > 0 && poolIndex >= 0 && network.isReplicaPeer.test(peerId) ? count : 0;
     }
 
     void recordFrame(PeerIdentity sender) {

@@ -22,6 +22,7 @@ import wold.transport.stripe.StripeSender;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class StripedLink {
     private static final int BACKLOG_POLL_MILLIS = 1;
+    private static final long STANDBY_CHECK_NANOS = MILLISECONDS.toNanos(500);
 
     final PeerConnection primary;
     final int peerId;
@@ -37,6 +38,7 @@ final class StripedLink {
     private final Set<PeerConnection> stripes = new HashSet<>();
     private List<Runnable> stripeWrites = new ArrayList<>();
     private boolean isPollScheduled;
+    private long standbyCheckNanos = System.nanoTime();
 
     StripedLink(ConnectionPool pool, StripePolicy policy, PeerConnection primary, int peerId, long peerLinkId) {
         this.pool = pool;
@@ -53,7 +55,12 @@ final class StripedLink {
     }
 
     void writeFrame(ByteBuf frame) {
-        if (sender.beginDirectFrame(frame.readableBytes(), System.nanoTime())) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - standbyCheckNanos >= STANDBY_CHECK_NANOS) {
+            standbyCheckNanos = nowNanos;
+            sender.openStripes(pool.computeStandbyStripeCount(peerId));
+        }
+        if (sender.beginDirectFrame(frame.readableBytes(), nowNanos)) {
             primary.writeEncoded(frame);
             return;
         }
@@ -90,6 +97,11 @@ final class StripedLink {
         if (isDialed && sender.removeStripe(stripe, System.nanoTime()) && hasFailed) {
             primary.closeAsFailed();
         }
+    }
+
+    /** Counts both directions. */
+    int getStripeCount() {
+        return stripes.size();
     }
 
     boolean hasStripes() {

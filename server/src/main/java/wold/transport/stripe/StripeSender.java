@@ -36,6 +36,7 @@ public final class StripeSender {
     private static final int KEEPALIVE_INTERVAL_PACKETS = 1000;
 
     private static final int KEEPALIVE_PARITY_COUNT = 2;
+    private static final int STANDBY_DIALS_PER_CALL = 8;
 
     private final StripePolicy policy;
     private final RetransmissionRate rate;
@@ -124,6 +125,11 @@ public final class StripeSender {
             }
             unsentPieces.remove();
         }
+    }
+
+    /** Dials a few stripes if the link has fewer than {@code targetCount}. */
+    public void openStripes(int targetCount) {
+        stripes.openStripes(targetCount, STANDBY_DIALS_PER_CALL);
     }
 
     public void addStripe(StripeSocket socket, long nowNanos) {

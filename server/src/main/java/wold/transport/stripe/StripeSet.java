@@ -106,11 +106,15 @@ final class StripeSet {
         if (reserveCount < INITIAL_STRIPE_LIMIT) {
             return false;
         }
-        int missingCount = (int) reserveCount - activeStripes.size() - spareStripes.size() - pendingDialCount;
-        for (int remaining = Math.min(RESERVE_DIALS_PER_CALL, missingCount); remaining > 0 && dialStripe(); ) {
+        openStripes((int) reserveCount, RESERVE_DIALS_PER_CALL);
+        return true;
+    }
+
+    void openStripes(int targetCount, int maxDialCount) {
+        int missingCount = targetCount - activeStripes.size() - spareStripes.size() - pendingDialCount;
+        for (int remaining = Math.min(maxDialCount, missingCount); remaining > 0 && dialStripe(); ) {
             remaining--;
         }
-        return true;
     }
 
     void growWindow(long waitingPacketCount, long nowNanos) {
