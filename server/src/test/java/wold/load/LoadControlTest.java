@@ -92,6 +92,17 @@ class LoadControlTest {
     }
 
     @Test
+    void ignoresWindowUntilABacklogHasUsedTheBurstCredit() {
+        runTicks(1_000, 0, 0);
+        queue.addUnfinished(10 * AdmissionQueue.MIN_WINDOW);
+        runTicks(250, 0, 0);
+        submitWrite(0, 1);
+        runTicks(100, 0, 0);
+        submitWrite(1, 1);
+        assertThat(startedIds).containsExactly(0);
+    }
+
+    @Test
     void queuesWritesAndLowersLevelWhileCheckpointLags() {
         queue.setCheckpointBacklog(true);
         submitWrite(0, MAX_BUDGET_NANOS);

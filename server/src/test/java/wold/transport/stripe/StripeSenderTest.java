@@ -38,6 +38,37 @@ class StripeSenderTest {
     }
 
     @Test
+    void busyLinkReportsACollapseWithinASecondOfAHeavyLoss() {
+        link.sendFrames(FRAME_BYTES, 2, 12_000);
+        link.lossRate = 0.04;
+        link.sendFrames(FRAME_BYTES, 2, 1_000);
+        assertThat(link.rate.hasCollapsed(link.getNanos())).isFalse();
+        link.lossRate = 0.36;
+        link.sendFrames(FRAME_BYTES, 2, 800);
+        assertThat(link.rate.hasCollapsed(link.getNanos())).isTrue();
+    }
+
+    @Test
+    void burstThatOverflowsAQueueIsNoCollapse() {
+        var rate = new RetransmissionRate(null, 0);
+        for (long millis = 0; millis < 21_000; millis++) {
+            rate.recordPackets(millis * 1_000_000, millis < 20_000 ? 10 : 20, millis < 20_000 ? 0 : 8);
+            assertThat(rate.hasCollapsed(millis * 1_000_000)).isFalse();
+        }
+    }
+
+    @Test
+    void idleLinkWithStandbyStripesCarriesASuddenLoadAtOnce() {
+        for (int check = 0; check < 20; check++) {
+            link.sender.openStripes(100);
+            link.sendFrames(50, 500, 500);
+        }
+        assertThat(link.stripeCount).isEqualTo(100);
+        link.sendFrames(FRAME_BYTES, 2, 1_000);
+        assertThat(link.getLatencyMillis(1)).isLessThan(30);
+    }
+
+    @Test
     void returnsToThePrimaryConnectionAfterTheLoss() {
         link.lossRate = 0.01;
         link.sendFrames(2_500, 2, 3_000);

@@ -35,7 +35,6 @@ final class PurchaseLoad {
     /** The transactions that arrived in one phase. The counts are complete 1 s after its end. */
     static final class Phase {
         int arrivalCount;
-        int hotArrivalCount;
         int ordinaryLateCount;
         int hotLateCount;
         int refusalCount;
@@ -88,7 +87,6 @@ final class PurchaseLoad {
             List<Operation> operations =
                     List.of(checks.get(scheduler.random.nextInt(KEY_COUNT / 2, KEY_COUNT)), checks.get(merchantIndex));
             var purchase = new Purchase(phase, phase.arrivalCount++ % Topology.SITE_COUNT, isHot, operations, scheduler.getNanos());
-            phase.hotArrivalCount += isHot ? 1 : 0;
             addLateCount(purchase, 1);
             sendRequest(purchase, createToken(), 0);
             scheduler.runFor((long) (scheduler.random.nextExponential() * SECOND / ratePerSecond));

@@ -1,0 +1,66 @@
+package wold.simulation.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.MILLISECOND;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import wold.simulation.SimulatedMachine;
+import wold.simulation.failover.PurchaseLoad.Phase;
+
+/** The late purchases of leader changes at 70% of the capacity, under the simulator's CPU cost model. Times are virtual. */
+class LeaderChangeTest {
+    @Test
+    void refusesNoPurchaseAfterTheLeaderSiteIsLost() {
+        var load = new PurchaseLoad(1, 1, 10_000);
+        Phase before = load.runPhase(2 * SECOND);
+        load.cluster.isolateSite(load.simulation.inspector.findLeader(0).site);
+        Phase failover = load.runPhase(2 * SECOND);
+        load.runPhase(SECOND);
+
+        assertThat(before.refusalCount + failover.refusalCount).isZero();
+        assertThat(load.getLateSeconds(before) + load.getLateSeconds(failover)).isLessThan(0.1);
+    }
+
+    @Test
+    void movesOnlyTheLeadersOfOneKilledNodeOfFour() {
+        var load = new PurchaseLoad(1, 4, 2_000);
+        SimulatedMachine leader = load.simulation.inspector.findLeader(0);
+        List<Integer> leaderCounts = listLeaderCounts(load, leader.site);
+        int movedCount = PurchaseLoad.countLeaders(leader);
+        Phase before = load.runPhase(SECOND);
+        leader.killProcess(8 * SECOND);
+        Phase outage = load.runPhase(8 * SECOND);
+        assertThat(listLeaderCounts(load, leader.site + 1)).containsExactlyInAnyOrder(movedCount, 0, 0, 0);
+        Phase returned = load.runPhase(4 * SECOND);
+        load.runPhase(SECOND);
+
+        assertThat(listLeaderCounts(load, leader.site)).isEqualTo(leaderCounts);
+        assertThat(List.of(before, outage, returned)).allMatch(phase -> phase.ordinaryLateCount == 0);
+        assertThat(load.getLateSeconds(outage)).isLessThan(0.15);
+    }
+
+    @Test
+    void leadersLeaveAStarvedNodeAtOnceAndReturnOnlyAfterItsRecovery() {
+        var load = new PurchaseLoad(1, 2, 3_000);
+        SimulatedMachine leader = load.simulation.inspector.findLeader(0);
+        int leaderCount = PurchaseLoad.countLeaders(leader);
+        load.runPhase(SECOND);
+        leader.cpuShare = 0.35;
+        Phase onset = load.runPhase(1_200 * MILLISECOND);
+        for (int second = 0; second < 12; second++) {
+            assertThat(PurchaseLoad.countLeaders(leader)).isZero();
+            load.runPhase(SECOND);
+        }
+        leader.cpuShare = 1;
+        load.runPhase(3 * SECOND);
+
+        assertThat(load.getLateSeconds(onset)).isLessThan(0.5);
+        assertThat(PurchaseLoad.countLeaders(leader)).isEqualTo(leaderCount);
+    }
+
+    private static List<Integer> listLeaderCounts(PurchaseLoad load, int site) {
+        return load.cluster.listSite(site).stream().map(PurchaseLoad::countLeaders).toList();
+    }
+}
