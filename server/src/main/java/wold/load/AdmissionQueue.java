@@ -20,7 +20,8 @@ import wold.time.Clock;
  * <p>Writes also wait while they are ahead of the running checkpoint.
  *
  * <p>The backlog of a failover or a pause drains by itself, and refusing it would make it late. So a loop earns burst credit
- * while it has no backlog. Until a backlog has used that up, only the budget applies (journal/leader-changes.md).
+ * while it has no backlog. Until a backlog has used that up, only the budget applies, and writes may wait twice as long
+ * (journal/leader-changes.md).
  */
 public final class AdmissionQueue {
     /** Allows larger batches, and a sixth more capacity, than a budget of 2 ms (journal/load-control.md). */
@@ -41,7 +42,10 @@ public final class AdmissionQueue {
     private static final long CHECKPOINT_PAUSE_NANOS = 160_000_000;
 
     /** Exceeds the time in which a loop at 70% of its capacity drains the backlog of a site's failover. */
-    static final long MAX_BURST_CREDIT_NANOS = MILLISECONDS.toNanos(1_500);
+    private static final long MAX_BURST_CREDIT_NANOS = MILLISECONDS.toNanos(1_500);
+
+    /** A short gap in an overload earns no usable credit. */
+    private static final long MIN_BURST_CREDIT_NANOS = MILLISECONDS.toNanos(-250);
 
     /** Credit is earned this many times more slowly than it is used. */
     private static final int BURST_CREDIT_DIVISOR = 2;
@@ -75,7 +79,7 @@ public final class AdmissionQueue {
     private long previousLagNanos;
     private long spentNanos;
     private long queuedCostNanos;
-    private long burstCreditNanos;
+    private long burstCreditNanos = MIN_BURST_CREDIT_NANOS;
     private int unfinishedCount;
     private boolean hasCheckpointBacklog;
 
@@ -135,8 +139,9 @@ public final class AdmissionQueue {
     public void finishIteration() {
         if (!writes.isEmpty()) {
             long nowNanos = clock.getNanos();
+            long waitLimitNanos = hasBurstCredit() ? 2 * maxWaitNanos : maxWaitNanos;
             while (!writes.isEmpty()
-                    && policy.checkQueuedWrite(nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, maxWaitNanos)
+                    && policy.checkQueuedWrite(nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, waitLimitNanos)
                             != null) {
                 retryWrite(writes.removeFirst(), Decision.REFUSE);
             }
@@ -159,6 +164,11 @@ public final class AdmissionQueue {
     /** Makes new writes wait until the next tick, so that the warm-up compiles that path. */
     public void exhaustBudget() {
         budgetNanos = 0;
+    }
+
+    /** Applies the window at once, so that the warm-up compiles that path. */
+    public void exhaustBurstCredit() {
+        burstCreditNanos = MIN_BURST_CREDIT_NANOS;
     }
 
     public void setCheckpointBacklog(boolean hasBacklog) {
@@ -194,7 +204,7 @@ public final class AdmissionQueue {
     void finishInterval(long elapsedNanos, boolean isShedding) {
         boolean hasBacklog = isShedding || isWindowFull() || getDelayNanos() > AdmissionLevel.TARGET_DELAY_NANOS / 2;
         burstCreditNanos = Math.clamp(
-                burstCreditNanos + (hasBacklog ? -elapsedNanos : elapsedNanos / BURST_CREDIT_DIVISOR), 0, MAX_BURST_CREDIT_NANOS);
+                burstCreditNanos + (hasBacklog ? -elapsedNanos : elapsedNanos / BURST_CREDIT_DIVISOR), MIN_BURST_CREDIT_NANOS, MAX_BURST_CREDIT_NANOS);
         historyNanos.addValue(elapsedNanos);
         historyNanos.startInterval();
         finishedCount.startInterval();

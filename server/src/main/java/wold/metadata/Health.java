@@ -37,7 +37,9 @@ public record Health(
     /** Longer than the backlog of a pause or of a step in the load lasts. */
     private static final int SUSTAINED_SATURATION_MILLIS = 2_500;
 
-    private static final int STARVED_SATURATION_MILLIS = 300;
+    /** By then, a peer whose starvation began at the same time has reported it. */
+    private static final int STARVED_SATURATION_MILLIS = 400;
+
     private static final int NEGLIGIBLE_SATURATION_MILLIS = 250;
     private static final int MIN_CPU_BOUND_PERCENT = 50;
 
@@ -51,9 +53,10 @@ public record Health(
         return 100 * cpuSharePercent < (wasStarved ? RECOVERED_SHARE_PERCENT : STARVED_SHARE_PERCENT) * peer.cpuSharePercent;
     }
 
-    /** Returns whether a loop with these values should lose its leaders to a healthy peer. */
-    public static boolean isDelayedByStarvation(long saturatedMillis, int cpuSharePercent) {
-        return saturatedMillis >= STARVED_SATURATION_MILLIS && cpuSharePercent < STARVED_SHARE_PERCENT;
+    /** Returns whether the new values add a starvation, or its effect on clients, so that they must be reported at once. */
+    public boolean lacksStarvation(long newSaturatedMillis, int newCpuSharePercent) {
+        return newCpuSharePercent < STARVED_SHARE_PERCENT
+                && (cpuSharePercent >= STARVED_SHARE_PERCENT || (newSaturatedMillis >= STARVED_SATURATION_MILLIS && !isSaturated(true)));
     }
 
     /** Unless {@code isStarved}, the saturation must outlast the backlog of a pause or of a step in the load. */

@@ -17,9 +17,6 @@ public interface Router {
     /** Returns whether the presumed leader is suspected or the last redirect named no leader, a short time ago. */
     boolean isLeaderless(int shard);
 
-    /** Returns the leader of {@code shard} that this node's own replica follows, or {@code PeerStatus.NO_NODE}. */
-    int getLocalLeaderId(int shard);
-
     /** Returns the node of this site that holds a replica of {@code shard}, or {@code PeerStatus.NO_NODE}. */
     int getSiteReplica(int shard);
 

@@ -268,8 +268,7 @@ public final class ShardRouter implements Router {
         }
     }
 
-    @Override
-    public int getLocalLeaderId(int shard) {
+    private int getLocalLeaderId(int shard) {
         int leaderId = localReplicas.getLeaderId(shard);
         boolean unusable = leaderId == NO_NODE
                 || (leaderId == refutedIdByShard[shard] && clock.getNanos() < refutedUntilNanosByShard[shard])

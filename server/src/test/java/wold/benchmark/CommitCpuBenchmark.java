@@ -265,11 +265,6 @@ final class CommitCpuBenchmark {
         }
 
         @Override
-        public int getLocalLeaderId(int shard) {
-            return getTarget(shard);
-        }
-
-        @Override
         public boolean isLeaderless(int shard) {
             return false;
         }

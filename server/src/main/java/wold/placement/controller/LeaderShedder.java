@@ -47,6 +47,9 @@ public final class LeaderShedder {
     /** The transfers of one step end within this time. */
     private static final long TRANSFER_NANOS = SECONDS.toNanos(1);
 
+    /** For this long after the site order has changed, the backlog and cold caches can saturate the new leaders. */
+    private static final long FAILOVER_SATURATION_NANOS = SECONDS.toNanos(8);
+
     private static final long MIN_RETURN_DELAY_NANOS = SECONDS.toNanos(5);
     private static final long MAX_RETURN_DELAY_NANOS = MINUTES.toNanos(16);
     private static final int RETURN_BACKOFF_FACTOR = 4;
@@ -74,6 +77,7 @@ public final class LeaderShedder {
     private final IntFunction<@Nullable Health> getHealth;
     private final Map<Integer, HomeNode> homeByNodeId = new TreeMap<>();
     private @Nullable Topology observedTopology;
+    private long failoverEndNanos = Long.MIN_VALUE;
 
     /** {@code getHealth} returns null for a node that is not live. */
     public LeaderShedder(PlacementSettings settings, IntFunction<@Nullable Health> getHealth) {
@@ -89,6 +93,9 @@ public final class LeaderShedder {
         BitSet newlyShed = (BitSet) topology.getLeaderPlacement().shedShards().clone();
         if (observedTopology != null) {
             newlyShed.andNot(observedTopology.getLeaderPlacement().shedShards());
+            if (!topology.getLeaderSites().equals(observedTopology.getLeaderSites())) {
+                failoverEndNanos = nowNanos + FAILOVER_SATURATION_NANOS;
+            }
         }
         observedTopology = topology;
         LeaderPlacement leaders = topology.getLeaderPlacement();
@@ -169,7 +176,7 @@ public final class LeaderShedder {
                             || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
                 home.shards.stream()
                         .filter(shard -> !current.get(shard)
-                                && canShedLeader(topology, shard, health, isStarved))
+                                && canShedLeader(topology, shard, health, isStarved, nowNanos))
                         .limit(Math.ceilDiv(
                                 home.shards.size(), isStarved || !health.isCpuBound() ? 1 : SHED_STEP_COUNT))
                         .forEach(planned::set);
@@ -197,11 +204,12 @@ public final class LeaderShedder {
         return getHealth.apply(topology.getSubstituteId(shard, nodeId -> getHealth.apply(nodeId) != null));
     }
 
-    /** The third site is not sized to lead, and is furthest away, so it takes no leaders that only their own load saturates. */
-    private boolean canShedLeader(Topology topology, int shard, Health source, boolean isSourceStarved) {
+    /** The third site is furthest away and may be small, so a CPU-bound node needs it only for lasting refusals. */
+    private boolean canShedLeader(Topology topology, int shard, Health source, boolean isSourceStarved, long nowNanos) {
         Health target = getAlternateHealth(topology, shard);
         boolean isThirdSite = getHealth.apply(topology.getFirstReplica(shard, topology.getLeaderPlacement().getAlternateSite(shard))) == null;
-        return target != null && target.isResponsive() && (isSourceStarved || (hasLowerLag(target, source) && !(isThirdSite && source.isCpuBound())));
+        boolean needsThirdSite = !source.isCpuBound() || (source.admittedPercent() < 100 && nowNanos >= failoverEndNanos);
+        return target != null && target.isResponsive() && (isSourceStarved || (hasLowerLag(target, source) && (!isThirdSite || needsThirdSite)));
     }
 
     /** While all nodes lag, one can be just above the threshold of saturation, and the others just below it. */

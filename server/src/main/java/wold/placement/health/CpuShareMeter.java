@@ -15,8 +15,8 @@ final class CpuShareMeter {
     /** A pause of any length affects at most two samples, and so not their median. */
     private static final int SAMPLE_COUNT = 5;
 
-    /** A loop counts as busy for at least this fraction of a sample, because wake-ups dominate the time of an idle one. */
-    private static final int MIN_BUSY_DIVISOR = 3;
+    /** A loop counts as busy for at least this long in each sample, because wake-ups dominate the time of an idle one. */
+    private static final long MIN_BUSY_NANOS = SAMPLE_INTERVAL_NANOS * 2 / 3;
 
     private final int[] waitPercents = new int[SAMPLE_COUNT];
     private ThreadTimes sampledTimes = new ThreadTimes(0, 0);
@@ -25,7 +25,7 @@ final class CpuShareMeter {
     void recordSample(ThreadTimes times) {
         long busyNanos = times.busyNanos() - sampledTimes.busyNanos();
         long waitNanos = busyNanos - (times.cpuNanos() - sampledTimes.cpuNanos());
-        waitPercents[sampleIndex] = Math.clamp(100 * waitNanos / Math.max(busyNanos, SAMPLE_INTERVAL_NANOS / MIN_BUSY_DIVISOR), 0, 100);
+        waitPercents[sampleIndex] = Math.clamp(100 * waitNanos / Math.max(busyNanos, MIN_BUSY_NANOS), 0, 100);
         sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
         sampledTimes = times;
     }

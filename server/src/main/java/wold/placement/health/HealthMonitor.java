@@ -59,7 +59,7 @@ public final class HealthMonitor {
         context.schedulePeriodic(CpuShareMeter.SAMPLE_INTERVAL_NANOS, this::sampleCpuShare);
     }
 
-    /** {@code listener} runs on the control loop when the starvation of a loop has begun to delay clients. */
+    /** {@code listener} runs on the control loop when a loop becomes starved, and when that begins to delay clients. */
     void setStarvationListener(Runnable listener) {
         onStarvation = listener;
     }
@@ -94,7 +94,7 @@ public final class HealthMonitor {
 
     public void handleReport(LoopHealth report) {
         Health previous = healthByLoopIndex.put(report.loopIndex(), report.health());
-        if (previous != null && !isUrgent(previous) && isUrgent(report.health())) {
+        if (previous != null && previous.lacksStarvation(report.health().saturatedMillis(), report.health().cpuSharePercent())) {
             onStarvation.run();
         }
     }
@@ -104,14 +104,9 @@ public final class HealthMonitor {
         return healthByLoopIndex.values().stream().reduce(Health.IDLE, Health::mergeWith);
     }
 
-    private static boolean isUrgent(Health health) {
-        return Health.isDelayedByStarvation(health.saturatedMillis(), health.cpuSharePercent());
-    }
-
     private void sampleCpuShare() {
         cpuShare.recordSample(meter.readThreadTimes());
-        if (sentHealth.leaderCount() > 0 && !isUrgent(sentHealth)
-                && Health.isDelayedByStarvation(NANOSECONDS.toMillis(saturatedNanos), cpuShare.getSharePercent())) {
+        if (sentHealth.lacksStarvation(NANOSECONDS.toMillis(saturatedNanos), cpuShare.getSharePercent())) {
             reportChange();
         }
     }

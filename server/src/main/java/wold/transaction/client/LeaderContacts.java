@@ -47,8 +47,7 @@ final class LeaderContacts {
     /** Returns whether a transaction may be sent to {@code targetId} now, and counts it if it is a probe. */
     boolean tryAcquireTransmission(int shard, int targetId, long nowMillis) {
         if (targetId == leaderIdByShard[shard]
-                || (nextProbeMillisByShard[shard] == NO_ELECTION && !router.isLeaderless(shard))
-                || targetId == router.getLocalLeaderId(shard)) {
+                || (nextProbeMillisByShard[shard] == NO_ELECTION && !router.isLeaderless(shard))) {
             return true;
         }
         if (nowMillis < nextProbeMillisByShard[shard]) {

@@ -271,8 +271,9 @@ class LargeItemTest {
                 .toList();
 
         Burst burst = runBurst(100, (database, answer) -> {
-            // So many unfinished writes close the window, and every new write waits.
+            // This closes the window even during a burst, so every new write waits.
             queues.forEach(queue -> queue.addUnfinished(1000));
+            queues.forEach(AdmissionQueue::exhaustBurstCredit);
             database.writeItem(null, put, answer);
         });
         queues.forEach(queue -> queue.addUnfinished(-100 * 1000));
