@@ -53,6 +53,10 @@ public record Health(
         return 100 * cpuSharePercent < (wasStarved ? RECOVERED_SHARE_PERCENT : STARVED_SHARE_PERCENT) * peer.cpuSharePercent;
     }
 
+    public boolean isDelayedByStarvation() {
+        return cpuSharePercent < STARVED_SHARE_PERCENT && isSaturated(true);
+    }
+
     /** Returns whether the new values add a starvation, or its effect on clients, so that they must be reported at once. */
     public boolean lacksStarvation(long newSaturatedMillis, int newCpuSharePercent) {
         return newCpuSharePercent < STARVED_SHARE_PERCENT

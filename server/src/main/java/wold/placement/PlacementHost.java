@@ -222,6 +222,10 @@ public final class PlacementHost implements MessageHandler, Membership {
                     for (var entry : collected.heartbeatByNodeId().entrySet()) {
                         liveness.recordHeartbeat(entry.getKey(), entry.getValue(), context.getNanos());
                     }
+                    // Each delay of a starved leader's handover adds to its backlog.
+                    if (controller != null && collected.heartbeatByNodeId().values().stream().anyMatch(heartbeat -> heartbeat.health().isDelayedByStarvation())) {
+                        controller.runStep();
+                    }
                 }
             }
             case ControlMessage.ReplacementTimers timers -> {

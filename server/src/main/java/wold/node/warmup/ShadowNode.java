@@ -94,6 +94,7 @@ final class ShadowNode implements Network, AutoCloseable {
     /** Adds {@code count} to the unfinished writes of the first loop, which closes or reopens its admission window. */
     void addUnfinishedWrites(int count) {
         loops.getFirst().components.getLoadControl().getQueue().addUnfinished(count);
+        loops.getFirst().components.getLoadControl().getQueue().exhaustBurstCredit();
     }
 
     void beginShutdown() {

@@ -12,7 +12,7 @@ import wold.runtime.ResourceMeter.ThreadTimes;
 final class CpuShareMeter {
     static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-    /** A pause of any length affects at most two samples, and so not their median. */
+    /** A pause of any length counts as at most two samples, and so not their median. */
     private static final int SAMPLE_COUNT = 5;
 
     /** A loop counts as busy for at least this long in each sample, because wake-ups dominate the time of an idle one. */
@@ -25,8 +25,10 @@ final class CpuShareMeter {
     void recordSample(ThreadTimes times) {
         long busyNanos = times.busyNanos() - sampledTimes.busyNanos();
         long waitNanos = busyNanos - (times.cpuNanos() - sampledTimes.cpuNanos());
+        for (int count = busyNanos >= 2 * SAMPLE_INTERVAL_NANOS ? 2 : 1; count > 0; count--) {
         waitPercents[sampleIndex] = Math.clamp(100 * waitNanos / Math.max(busyNanos, MIN_BUSY_NANOS), 0, 100);
         sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
+        }
         sampledTimes = times;
     }
 
