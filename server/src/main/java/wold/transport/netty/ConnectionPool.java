@@ -75,6 +75,11 @@ final class ConnectionPool {
         if (poolIndex != Network.PROBE_POOL && network.isUnusable(nodeId)) {
             network.droppedFrames.increment();
             network.getReceiver().onConnectionFailed(nodeId);
+            // Its backlog, parity and new stripes would take the CPU that the failover needs.
+            PeerConnection lossyConnection = connectionByNodeId.get(nodeId);
+            if (lossyConnection != null && lossyConnection.isOpen()) {
+                lossyConnection.closeQuietly();
+            }
             return;
         }
         PeerConnection connection = connectionByNodeId.get(nodeId);

@@ -64,13 +64,21 @@ public final class RetransmissionRate {
         sampleNanos += elapsedNanos;
         recent.addSample(Math.exp(-elapsedNanos / RECENT_DECAY_NANOS), packetCount, retransmissionCount);
         sustained.addSample(Math.exp(-elapsedNanos / SUSTAINED_DECAY_NANOS), packetCount, retransmissionCount);
+        boolean wasUnusable = isUnusable;
         isUnusable = isUnusable
                 ? recent.computeRate() > USABLE_RATE
                 : recent.computeRate() >= UNUSABLE_RATE && recent.retransmissionCount >= MIN_UNUSABLE_RETRANSMISSIONS;
         if (peerRate == null) {
             onset.addSample(Math.exp(-elapsedNanos / ONSET_DECAY_NANOS), packetCount, retransmissionCount);
             detectCollapse();
+        } else if (wasUnusable && !isUnusable) {
+            peerRate.discardSustainedLoss();
         }
+    }
+
+    /** The catch-up after a heavy loss would otherwise travel in the smallest pieces, with the most parity. */
+    private synchronized void discardSustainedLoss() {
+        sustained.retransmissionCount = 0;
     }
 
     /** A burst that overflows a queue causes as many retransmissions, but its packet rate is above the usual one. */
