@@ -15,9 +15,6 @@ public final class TransferPacer {
      */
     private static final double HEARTBEATS_PER_LAGGING_HANDOVER = 8;
 
-    /** The same for a new process. If its first leaders make it lag, it can report that before it gets the others. */
-    private static final double HEARTBEATS_PER_RETURN = 2;
-
     private final RaftLoop loop;
     private long nextTransferNanos;
 
@@ -37,7 +34,7 @@ public final class TransferPacer {
         boolean isUrgent = (isShed && loop.isLagging()) || loop.isShuttingDown;
         double heartbeatCount = target.isLagging() || ((loop.isLagging() || target.isUncompiled()) && !isUrgent)
                 ? HEARTBEATS_PER_LAGGING_HANDOVER
-                : target.peer.isRecentlyStarted() && !isUrgent ? HEARTBEATS_PER_RETURN : HEARTBEATS_PER_HANDOVER;
+                : HEARTBEATS_PER_HANDOVER;
         long handoverNanos = (long) (heartbeatCount * loop.settings.heartbeatNanos());
         // The credit allows several transfers in one tick. An urgent handover also makes up for the long ticks of a
         // starved loop.
