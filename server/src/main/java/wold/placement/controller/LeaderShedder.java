@@ -50,6 +50,9 @@ public final class LeaderShedder {
     /** For this long after the site order has changed, the backlog and cold caches can saturate the new leaders. */
     private static final long FAILOVER_SATURATION_NANOS = SECONDS.toNanos(8);
 
+    /** Single heartbeats of a starved follower can look healthy. */
+    private static final long MIN_RECOVERY_NANOS = 1_500_000_000;
+
     private static final long MIN_RETURN_DELAY_NANOS = SECONDS.toNanos(5);
     private static final long MAX_RETURN_DELAY_NANOS = MINUTES.toNanos(16);
     private static final int RETURN_BACKOFF_FACTOR = 4;
@@ -163,6 +166,9 @@ public final class LeaderShedder {
             Health alternateHealth = getAlternateHealth(topology, home.shards.getFirst());
             boolean isStarved = alternateHealth != null && health.isStarved(alternateHealth, home.wasStarved);
             home.wasStarved = home.shedCount > 0 && (home.wasStarved || isStarved);
+            if (isStarved && !hasLoweredWeight(topology, nodeId)) {
+                home.earliestReturnNanos = Math.max(home.earliestReturnNanos, nowNanos + MIN_RECOVERY_NANOS);
+            }
             boolean isOutlier = isSupermajority(
                     homeByNodeId.keySet().stream()
                             .filter(otherId -> !otherId.equals(nodeId))
@@ -181,7 +187,6 @@ public final class LeaderShedder {
                                 home.shards.size(), isStarved || !health.isCpuBound() ? 1 : SHED_STEP_COUNT))
                         .forEach(planned::set);
             } else if (health.isResponsive()
-                    && (!isStarved || hasLoweredWeight(topology, nodeId))
                     && nowNanos >= home.earliestReturnNanos) {
                 home.shards.reversed().stream()
                         .filter(current::get)
