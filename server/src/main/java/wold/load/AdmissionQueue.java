@@ -141,14 +141,16 @@ public final class AdmissionQueue {
             long nowNanos = clock.getNanos();
             long waitLimitNanos = hasBurstCredit() ? 2 * maxWaitNanos : maxWaitNanos;
             while (!writes.isEmpty()
-                    && policy.checkQueuedWrite(nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, waitLimitNanos)
+                    && policy.checkQueuedWrite(
+                                    nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, waitLimitNanos)
                             != null) {
                 retryWrite(writes.removeFirst(), Decision.REFUSE);
             }
             // FIFO order has the shortest maximum wait. If some writes will expire in any order, they should be the
             // oldest.
-            boolean isNewestFirst =
-                    !writes.isEmpty() && !hasBurstCredit() && estimateDrainNanos() > writes.getLast().arrivalNanos + maxWaitNanos - nowNanos;
+            boolean isNewestFirst = !writes.isEmpty()
+                    && !hasBurstCredit()
+                    && estimateDrainNanos() > writes.getLast().arrivalNanos + maxWaitNanos - nowNanos;
             while (!writes.isEmpty() && hasRoom()) {
                 retryWrite(isNewestFirst ? writes.removeLast() : writes.removeFirst(), Decision.START);
             }
@@ -204,7 +206,9 @@ public final class AdmissionQueue {
     void finishInterval(long elapsedNanos, boolean isShedding) {
         boolean hasBacklog = isShedding || isWindowFull() || getDelayNanos() > AdmissionLevel.TARGET_DELAY_NANOS / 2;
         burstCreditNanos = Math.clamp(
-                burstCreditNanos + (hasBacklog ? -elapsedNanos : elapsedNanos / BURST_CREDIT_DIVISOR), MIN_BURST_CREDIT_NANOS, MAX_BURST_CREDIT_NANOS);
+                burstCreditNanos + (hasBacklog ? -elapsedNanos : elapsedNanos / BURST_CREDIT_DIVISOR),
+                MIN_BURST_CREDIT_NANOS,
+                MAX_BURST_CREDIT_NANOS);
         historyNanos.addValue(elapsedNanos);
         historyNanos.startInterval();
         finishedCount.startInterval();

@@ -50,7 +50,8 @@ public record Health(
 
     /** Compares with {@code peer}, because nodes that share cores all lose time, and gain nothing from moving leaders. */
     public boolean isStarved(Health peer, boolean wasStarved) {
-        return 100 * cpuSharePercent < (wasStarved ? RECOVERED_SHARE_PERCENT : STARVED_SHARE_PERCENT) * peer.cpuSharePercent;
+        return 100 * cpuSharePercent
+                < (wasStarved ? RECOVERED_SHARE_PERCENT : STARVED_SHARE_PERCENT) * peer.cpuSharePercent;
     }
 
     public boolean isDelayedByStarvation() {
@@ -60,7 +61,8 @@ public record Health(
     /** Returns whether the new values add a starvation, or its effect on clients, so that they must be reported at once. */
     public boolean lacksStarvation(long newSaturatedMillis, int newCpuSharePercent) {
         return newCpuSharePercent < STARVED_SHARE_PERCENT
-                && (cpuSharePercent >= STARVED_SHARE_PERCENT || (newSaturatedMillis >= STARVED_SATURATION_MILLIS && !isSaturated(true)));
+                && (cpuSharePercent >= STARVED_SHARE_PERCENT
+                        || (newSaturatedMillis >= STARVED_SATURATION_MILLIS && !isSaturated(true)));
     }
 
     /** Unless {@code isStarved}, the saturation must outlast the backlog of a pause or of a step in the load. */

@@ -223,7 +223,9 @@ public final class PlacementHost implements MessageHandler, Membership {
                         liveness.recordHeartbeat(entry.getKey(), entry.getValue(), context.getNanos());
                     }
                     // Each delay of a starved leader's handover adds to its backlog.
-                    if (controller != null && collected.heartbeatByNodeId().values().stream().anyMatch(heartbeat -> heartbeat.health().isDelayedByStarvation())) {
+                    if (controller != null
+                            && collected.heartbeatByNodeId().values().stream()
+                                    .anyMatch(heartbeat -> heartbeat.health().isDelayedByStarvation())) {
                         controller.runStep();
                     }
                 }

@@ -285,7 +285,8 @@ public final class Topology {
     }
 
     public boolean hasCommonShard(int nodeId, int otherId) {
-        return IntStream.range(0, getGroupCount()).anyMatch(shard -> isCandidate(shard, nodeId) && isCandidate(shard, otherId));
+        return IntStream.range(0, getGroupCount())
+                .anyMatch(shard -> isCandidate(shard, nodeId) && isCandidate(shard, otherId));
     }
 
     public List<Move> getMoves() {

@@ -137,7 +137,9 @@ final class NodeFactory {
             Files.deleteIfExists(config.getFormat2WitnessFile());
             network.setMembershipCheck(
                     identity -> findMembershipConflict(node.getMap().topology(), identity));
-            network.setReplicaPeers(peerId -> node.getMap().topology().hasCommonShard(config.identity().self().id(), peerId));
+            network.setReplicaPeers(peerId -> node.getMap()
+                    .topology()
+                    .hasCommonShard(config.identity().self().id(), peerId));
             return node;
         } catch (IllegalStateException exception) {
             throw new StartupException(

@@ -181,19 +181,21 @@ public final class LeaderShedder {
                     && ((nowNanos >= home.earliestShedNanos && isOutlier)
                             || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
                 home.shards.stream()
-                        .filter(shard -> !current.get(shard)
-                                && canShedLeader(topology, shard, health, isStarved, nowNanos))
+                        .filter(shard ->
+                                !current.get(shard) && canShedLeader(topology, shard, health, isStarved, nowNanos))
                         .limit(Math.ceilDiv(
                                 home.shards.size(), isStarved || !health.isCpuBound() ? 1 : SHED_STEP_COUNT))
                         .forEach(planned::set);
-            } else if (health.isResponsive()
-                    && nowNanos >= home.earliestReturnNanos) {
+            } else if (health.isResponsive() && nowNanos >= home.earliestReturnNanos) {
                 home.shards.reversed().stream()
                         .filter(current::get)
-                        .limit(home.wasStarved && !isStarved ? home.shedCount : computeReturnCount(
-                                home,
-                                isStarved ? health.getUtilizationPercent() : health.busyPercent(),
-                                othersHaveHeadroom))
+                        .limit(
+                                home.wasStarved && !isStarved
+                                        ? home.shedCount
+                                        : computeReturnCount(
+                                                home,
+                                                isStarved ? health.getUtilizationPercent() : health.busyPercent(),
+                                                othersHaveHeadroom))
                         .forEach(planned::clear);
             }
         });
@@ -212,9 +214,14 @@ public final class LeaderShedder {
     /** The third site is furthest away and may be small, so a CPU-bound node needs it only for lasting refusals. */
     private boolean canShedLeader(Topology topology, int shard, Health source, boolean isSourceStarved, long nowNanos) {
         Health target = getAlternateHealth(topology, shard);
-        boolean isThirdSite = getHealth.apply(topology.getFirstReplica(shard, topology.getLeaderPlacement().getAlternateSite(shard))) == null;
-        boolean needsThirdSite = !source.isCpuBound() || (source.admittedPercent() < 100 && nowNanos >= failoverEndNanos);
-        return target != null && target.isResponsive() && (isSourceStarved || (hasLowerLag(target, source) && (!isThirdSite || needsThirdSite)));
+        boolean isThirdSite = getHealth.apply(topology.getFirstReplica(
+                        shard, topology.getLeaderPlacement().getAlternateSite(shard)))
+                == null;
+        boolean needsThirdSite =
+                !source.isCpuBound() || (source.admittedPercent() < 100 && nowNanos >= failoverEndNanos);
+        return target != null
+                && target.isResponsive()
+                && (isSourceStarved || (hasLowerLag(target, source) && (!isThirdSite || needsThirdSite)));
     }
 
     /** While all nodes lag, one can be just above the threshold of saturation, and the others just below it. */

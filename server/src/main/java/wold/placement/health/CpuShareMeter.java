@@ -26,8 +26,8 @@ final class CpuShareMeter {
         long busyNanos = times.busyNanos() - sampledTimes.busyNanos();
         long waitNanos = busyNanos - (times.cpuNanos() - sampledTimes.cpuNanos());
         for (int count = busyNanos >= 2 * SAMPLE_INTERVAL_NANOS ? 2 : 1; count > 0; count--) {
-        waitPercents[sampleIndex] = Math.clamp(100 * waitNanos / Math.max(busyNanos, MIN_BUSY_NANOS), 0, 100);
-        sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
+            waitPercents[sampleIndex] = Math.clamp(100 * waitNanos / Math.max(busyNanos, MIN_BUSY_NANOS), 0, 100);
+            sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
         }
         sampledTimes = times;
     }

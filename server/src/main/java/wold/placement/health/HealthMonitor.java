@@ -94,7 +94,9 @@ public final class HealthMonitor {
 
     public void handleReport(LoopHealth report) {
         Health previous = healthByLoopIndex.put(report.loopIndex(), report.health());
-        if (previous != null && previous.lacksStarvation(report.health().saturatedMillis(), report.health().cpuSharePercent())) {
+        if (previous != null
+                && previous.lacksStarvation(
+                        report.health().saturatedMillis(), report.health().cpuSharePercent())) {
             onStarvation.run();
         }
     }

@@ -52,8 +52,8 @@ public final class HeartbeatReporter {
     }
 
     private void repeatHeartbeat(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
-        long intervalNanos =
-                context.settings().getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
+        long intervalNanos = context.settings()
+                .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
         context.scheduleOnce(intervalNanos, () -> repeatHeartbeat(collector, health, isDiskFull));
         sendHeartbeat(collector, health, isDiskFull);
     }

@@ -35,7 +35,7 @@ final class MultiShardKeyRead {
     private static final int ROUNDS_WITH_REPORTS = 3;
 
     /** A conflict is reported only after this many rounds, however long they take. */
-    private static final int MIN_ROUND_COUNT = ROUNDS_WITH_REPORTS + 3;
+    private static final int MIN_ROUND_COUNT = ROUNDS_WITH_REPORTS + 5;
 
     /** A first pass can return the items of the states before and after the pending writes. */
     private static final int MAX_VERSION_BYTES = 2 * RequestMemory.MAX_TRANSACTION_BYTES;

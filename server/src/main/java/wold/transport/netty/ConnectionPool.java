@@ -186,7 +186,11 @@ final class ConnectionPool {
      * start would then take most of a second.
      */
     int computeStandbyStripeCount(int peerId) {
-        int count = linkById.values().stream().mapToInt(StripedLink::getStripeCount).max().orElse(0) / STANDBY_STRIPE_DIVISOR;
+        int count = linkById.values().stream()
+                        .mapToInt(StripedLink::getStripeCount)
+                        .max()
+                        .orElse(0)
+                / STANDBY_STRIPE_DIVISOR;
         return count > 0 && poolIndex >= 0 && network.isReplicaPeer.test(peerId) ? count : 0;
     }
 

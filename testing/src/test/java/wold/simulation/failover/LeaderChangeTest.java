@@ -54,13 +54,15 @@ class LeaderChangeTest {
             load.runPhase(SECOND);
         }
         leader.cpuShare = 1;
-        load.runPhase(3 * SECOND);
+        load.runPhase(5 * SECOND);
 
         assertThat(load.getLateSeconds(onset)).isLessThan(0.5);
         assertThat(PurchaseLoad.countLeaders(leader)).isEqualTo(leaderCount);
     }
 
     private static List<Integer> listLeaderCounts(PurchaseLoad load, int site) {
-        return load.cluster.listSite(site).stream().map(PurchaseLoad::countLeaders).toList();
+        return load.cluster.listSite(site).stream()
+                .map(PurchaseLoad::countLeaders)
+                .toList();
     }
 }

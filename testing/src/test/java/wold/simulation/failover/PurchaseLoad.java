@@ -3,20 +3,26 @@ package wold.simulation.failover;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import wold.client.RetryPolicy;
 import wold.client.RetryPolicy.Failure;
+import wold.history.Condition;
+import wold.history.Mutation;
+import wold.item.Digest;
+import wold.item.TableDefinition;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
+import wold.node.NodeSettings;
+import wold.routing.Topology;
 import wold.simulation.Scheduler;
 import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulatedLoop;
 import wold.simulation.SimulatedMachine;
 import wold.simulation.Simulation;
 import wold.simulation.SimulationSettings;
-import wold.history.Condition;import wold.history.Mutation;import wold.item.Digest;import wold.item.TableDefinition;import wold.node.NodeSettings;import wold.transaction.protocol.Operation;import wold.transaction.protocol.Result; import wold.routing.Topology;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Result;
 
 /**
  * The purchase workload on machines with a CPU cost. Each transaction has an account and a merchant, and 2% go to merchants
@@ -67,13 +73,15 @@ final class PurchaseLoad {
                 settings.placement()));
         TableDefinition table = simulation.startCluster();
         scheduler.runFor(5 * SECOND);
-        cluster.machines.forEach(machine -> machine.stepCostNanos = STEP_NANOS_PER_SECOND * nodesPerSite / ratePerSecond);
+        cluster.machines.forEach(
+                machine -> machine.stepCostNanos = STEP_NANOS_PER_SECOND * nodesPerSite / ratePerSecond);
         inFlightCountByNodeId = new int[cluster.machines.size() + 1];
         avoidUntilNanosByNodeId = new long[cluster.machines.size() + 1];
         // A check takes the same mark as a write, and its item does not grow.
         checks = IntStream.range(0, KEY_COUNT)
                 .mapToObj(index -> simulation.client.model.addKey(table, "item-" + index, 0))
-                .map(key -> simulation.client.model.createOperation(0, Mutation.createCheck(key, new Condition.Absent()), false))
+                .map(key -> simulation.client.model.createOperation(
+                        0, Mutation.createCheck(key, new Condition.Absent()), false))
                 .toList();
     }
 
@@ -83,10 +91,12 @@ final class PurchaseLoad {
         long endNanos = scheduler.getNanos() + durationNanos;
         while (scheduler.getNanos() < endNanos) {
             boolean isHot = scheduler.random.nextDouble() < HOT_SHARE;
-            int merchantIndex = isHot ? scheduler.random.nextInt(hotCount) : scheduler.random.nextInt(hotCount, KEY_COUNT / 2);
+            int merchantIndex =
+                    isHot ? scheduler.random.nextInt(hotCount) : scheduler.random.nextInt(hotCount, KEY_COUNT / 2);
             List<Operation> operations =
                     List.of(checks.get(scheduler.random.nextInt(KEY_COUNT / 2, KEY_COUNT)), checks.get(merchantIndex));
-            var purchase = new Purchase(phase, phase.arrivalCount++ % Topology.SITE_COUNT, isHot, operations, scheduler.getNanos());
+            var purchase = new Purchase(
+                    phase, phase.arrivalCount++ % Topology.SITE_COUNT, isHot, operations, scheduler.getNanos());
             addLateCount(purchase, 1);
             sendRequest(purchase, createToken(), 0);
             scheduler.runFor((long) (scheduler.random.nextExponential() * SECOND / ratePerSecond));
@@ -100,7 +110,9 @@ final class PurchaseLoad {
     }
 
     static int countLeaders(SimulatedMachine machine) {
-        return machine.isRunning() ? machine.getProcess().loops.getFirst().getNodeLoop().getRaft().getLeaderCount() : 0;
+        return machine.isRunning()
+                ? machine.getProcess().loops.getFirst().getNodeLoop().getRaft().getLeaderCount()
+                : 0;
     }
 
     private static void addLateCount(Purchase purchase, int count) {
@@ -140,18 +152,26 @@ final class PurchaseLoad {
         List<SimulatedMachine> available = running.stream()
                 .filter(machine -> scheduler.getNanos() >= avoidUntilNanosByNodeId[machine.getId()])
                 .toList();
-        List<SimulatedMachine> nearest = available.stream().filter(machine -> machine.site == purchase.site).toList();
+        List<SimulatedMachine> nearest = available.stream()
+                .filter(machine -> machine.site == purchase.site)
+                .toList();
         return scheduler.drawElement(!nearest.isEmpty() ? nearest : !available.isEmpty() ? available : running);
     }
 
     private void handleResult(
-            Purchase purchase, Digest token, int retryCount, SimulatedMachine machine, AdmissionPolicy policy, Result result) {
+            Purchase purchase,
+            Digest token,
+            int retryCount,
+            SimulatedMachine machine,
+            AdmissionPolicy policy,
+            Result result) {
         boolean isThrottled = result instanceof Result.Refused refused && refused.refusal() != null;
         policy.recordResponse(isThrottled);
         long elapsedNanos = scheduler.getNanos() - purchase.arrivalNanos;
         if (result instanceof Result.Committed) {
             addLateCount(purchase, elapsedNanos <= SECOND ? -1 : 0);
-            purchase.phase.maxOrdinaryLatencyNanos = Math.max(purchase.phase.maxOrdinaryLatencyNanos, purchase.isHot ? 0 : elapsedNanos);
+            purchase.phase.maxOrdinaryLatencyNanos =
+                    Math.max(purchase.phase.maxOrdinaryLatencyNanos, purchase.isHot ? 0 : elapsedNanos);
         } else if (result instanceof Result.Cancelled cancelled) {
             retryRequest(purchase, token, retryCount, Failure.CONFLICT, cancelled.retryAfterMillis());
         } else if (result instanceof Result.InProgress) {
@@ -171,7 +191,8 @@ final class PurchaseLoad {
                         instanceof RetryPolicy.Retry(int delayMillis, boolean newToken)
                 && (failure != Failure.THROTTLED || elapsedMillis + delayMillis < 1000)) {
             scheduler.scheduleTask(
-                    delayMillis * MILLISECOND, () -> sendRequest(purchase, newToken ? createToken() : token, retryCount + 1));
+                    delayMillis * MILLISECOND,
+                    () -> sendRequest(purchase, newToken ? createToken() : token, retryCount + 1));
         }
     }
 }
