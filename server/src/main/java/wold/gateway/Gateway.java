@@ -12,6 +12,7 @@ import wold.gateway.api.ArnScope;
 import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.HttpServer;
+import wold.gateway.log.AccessLog;
 import wold.load.AdmissionPolicy;
 import wold.runtime.LoopContext;
 import wold.transaction.client.Database;
@@ -22,6 +23,7 @@ public final class Gateway {
     private final RequestDispatcher dispatcher;
     private final ResponseMeasurer measurer;
     private final HttpServer server;
+    private final AccessLog accessLog;
 
     /** Signatures must name the region of {@code scope}. */
     public Gateway(
@@ -34,7 +36,9 @@ public final class Gateway {
             ArnScope scope,
             GatewayExtensions extensions,
             GatewaySettings settings,
-            HttpMemory nodeMemory) {
+            HttpMemory nodeMemory,
+            AccessLog.Sink accessLogSink) {
+        accessLog = new AccessLog(context.clock(), accessLogSink);
         var api = new Api(context, database, catalog, scope);
         extensions
                 .adminOperations()
@@ -47,7 +51,7 @@ public final class Gateway {
         admission = new GatewayAdmission(policy, settings);
         measurer = new ResponseMeasurer(context.clock(), policy);
         dispatcher = new RequestDispatcher(
-                context, catalog, api, scope.region(), policy, admission, measurer, extensions.pages());
+                context, catalog, api, scope.region(), policy, admission, measurer, extensions.pages(), accessLog);
         server = new HttpServer(
                 context.clock(),
                 arrivals,
@@ -71,6 +75,7 @@ public final class Gateway {
     /** Enforces timeouts. Call it every few milliseconds. */
     public void tick() {
         server.tick();
+        accessLog.tick();
     }
 
     /** Sends the finished responses. Call it at the end of every loop iteration. */

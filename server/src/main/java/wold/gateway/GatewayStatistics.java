@@ -16,4 +16,5 @@ public record GatewayStatistics(
         long clientErrorTotal,
         long serverErrorTotal,
         long throttledTotal,
+        long droppedLogLineTotal,
         Histogram latencyMicros) {}

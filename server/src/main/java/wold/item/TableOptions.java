@@ -11,10 +11,13 @@ import java.util.TreeMap;
  *
  * @param tags sorted by key
  * @param requiresInvocationId whether a write is refused if its resend could not be recognized
+ * @param logsAccess whether the access log records each request that names the table
  */
-public record TableOptions(Map<String, String> tags, boolean requiresInvocationId, WarmThroughput warmThroughput) {
+public record TableOptions(
+        Map<String, String> tags, boolean requiresInvocationId, boolean logsAccess, WarmThroughput warmThroughput) {
     /** The throughput is that which DynamoDB reports for a new table. */
-    public static final TableOptions DEFAULT = new TableOptions(Map.of(), false, new WarmThroughput(12_000, 4_000));
+    public static final TableOptions DEFAULT =
+            new TableOptions(Map.of(), false, false, new WarmThroughput(12_000, 4_000));
 
     /** Units per second. They have no effect, and are kept because provisioning tools compare them with their configuration. */
     public record WarmThroughput(int readUnits, int writeUnits) {}
@@ -24,7 +27,7 @@ public record TableOptions(Map<String, String> tags, boolean requiresInvocationI
     }
 
     public TableOptions withTags(Map<String, String> newTags) {
-        return new TableOptions(newTags, requiresInvocationId, warmThroughput);
+        return new TableOptions(newTags, requiresInvocationId, logsAccess, warmThroughput);
     }
 
     public int sumTagBytes() {

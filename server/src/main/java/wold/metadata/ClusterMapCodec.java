@@ -328,6 +328,7 @@ public final class ClusterMapCodec {
     private static void writeOptions(ByteWriter writer, TableOptions options) {
         writeTags(writer, options.tags());
         writer.writeBoolean(options.requiresInvocationId())
+                .writeBoolean(options.logsAccess())
                 .writeVarint(options.warmThroughput().readUnits())
                 .writeVarint(options.warmThroughput().writeUnits());
     }
@@ -343,6 +344,7 @@ public final class ClusterMapCodec {
     private static TableOptions readOptions(ByteReader reader) {
         return new TableOptions(
                 readTags(reader),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 new TableOptions.WarmThroughput(reader.readVarint(), reader.readVarint()));
     }

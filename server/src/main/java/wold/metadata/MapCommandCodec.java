@@ -171,6 +171,7 @@ final class MapCommandCodec {
                 writeNullable(writer, settings.deletionProtected(), ByteWriter::writeBoolean);
                 writeNullable(writer, settings.conflictMode(), MapCommandCodec::writeEnum);
                 writeNullable(writer, settings.requiresInvocationId(), ByteWriter::writeBoolean);
+                writeNullable(writer, settings.logsAccess(), ByteWriter::writeBoolean);
                 writeNullable(writer, settings.warmReadUnits(), ByteWriter::writeInt);
                 writeNullable(writer, settings.warmWriteUnits(), ByteWriter::writeInt);
             }
@@ -192,6 +193,7 @@ final class MapCommandCodec {
                 new TableUpdate.Settings(
                         readNullable(reader, ByteReader::readBoolean),
                         readNullable(reader, source -> source.readEnum(ConflictMode.values())),
+                        readNullable(reader, ByteReader::readBoolean),
                         readNullable(reader, ByteReader::readBoolean),
                         readNullable(reader, ByteReader::readInt),
                         readNullable(reader, ByteReader::readInt));

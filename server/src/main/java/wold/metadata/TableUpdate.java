@@ -18,6 +18,7 @@ public sealed interface TableUpdate {
             @Nullable Boolean deletionProtected,
             @Nullable ConflictMode conflictMode,
             @Nullable Boolean requiresInvocationId,
+            @Nullable Boolean logsAccess,
             @Nullable Integer warmReadUnits,
             @Nullable Integer warmWriteUnits)
             implements TableUpdate {
@@ -31,6 +32,7 @@ public sealed interface TableUpdate {
                     .withOptions(new TableOptions(
                             options.tags(),
                             Objects.requireNonNullElse(requiresInvocationId, options.requiresInvocationId()),
+                            Objects.requireNonNullElse(logsAccess, options.logsAccess()),
                             new TableOptions.WarmThroughput(
                                     Objects.requireNonNullElse(
                                             warmReadUnits,

@@ -39,6 +39,7 @@ public final class GatewayFixture implements Clock {
 
     final InMemoryCatalog catalog = new InMemoryCatalog();
     final InMemoryDatabase database;
+    final StringBuilder accessLog = new StringBuilder();
     long nanos;
     AccessKey accessKey = ROOT_KEY;
     String invocationId;
@@ -128,7 +129,8 @@ public final class GatewayFixture implements Clock {
                 scope,
                 extensions,
                 settings,
-                new HttpMemory(httpBytes, 1));
+                new HttpMemory(httpBytes, 1),
+                (lines, _) -> accessLog.append(new String(lines, UTF_8)));
     }
 
     Reply call(String operation, String singleQuotedBody) {

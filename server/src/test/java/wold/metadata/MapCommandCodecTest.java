@@ -30,7 +30,7 @@ class MapCommandCodecTest {
                 new MapCommand.RecordCall(),
                 new MapCommand.CreateTable(table),
                 new MapCommand.UpdateTable(
-                        "orders", id, new TableUpdate.Settings(true, ConflictMode.PIPELINED, null, 3, 4)),
+                        "orders", id, new TableUpdate.Settings(true, ConflictMode.PIPELINED, null, true, 3, 4)),
                 new MapCommand.UpdateTable("orders", id, new TableUpdate.TimeToLive(true, "t")),
                 new MapCommand.UpdateTable("orders", id, new TableUpdate.Tags(Map.of("a", "b"), List.of("c"))),
                 new MapCommand.DeleteTable("orders", id),

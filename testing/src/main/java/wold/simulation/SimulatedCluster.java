@@ -215,7 +215,7 @@ public final class SimulatedCluster {
     public void setConflictMode(TableDefinition table, ConflictMode mode, Runnable callback) {
         callCatalog(
                 (catalog, answer) -> catalog.updateTable(
-                        table, new TableUpdate.Settings(null, mode, null, null, null), _ -> {}, answer),
+                        table, new TableUpdate.Settings(null, mode, null, null, null, null), _ -> {}, answer),
                 (_, _) -> {
                     scheduler.recordEvent("table.conflictMode." + mode, table.name());
                     callback.run();

@@ -45,7 +45,8 @@ public final class SimulatedGateway {
                 new ArnScope(REGION, ArnScope.DEFAULT_ACCOUNT_ID),
                 GatewayExtensions.NONE,
                 GatewaySettings.DEFAULT,
-                new HttpMemory(HTTP_MEMORY_BYTES, 1));
+                new HttpMemory(HTTP_MEMORY_BYTES, 1),
+                (_, _) -> {});
     }
 
     Optional<SimulatedSocket> findIdleSocket() {

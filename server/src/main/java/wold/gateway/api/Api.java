@@ -54,6 +54,12 @@ public final class Api {
         extensionTargets.add(AsciiString.of(SignatureHeaders.TARGET_PREFIX + name));
         addOperation(new ApiOperation(name, access, call -> {
             call.getJson().skipBody();
+            if (access == ApiOperation.Access.BACK_UP) {
+                byte[] body = call.copyBody();
+                AuditedRequest.readMembers(body, body.length, Set.of("TableName")).values().stream()
+                        .filter(tableName -> context.catalog().getTable(tableName) != null)
+                        .forEach(call.getAccessRecord()::addTable);
+            }
             return () -> task.accept(call);
         }));
     }
@@ -76,6 +82,11 @@ public final class Api {
     public void execute(CharSequence target, AccessKey accessKey, ApiRequest received) {
         ApiOperation operation = operationsByTarget.get(AsciiString.of(target));
         ApiRequest request = auditRequest(operation, accessKey, received);
+        if (operation != null
+                && (operation.access() == ApiOperation.Access.ADMINISTER
+                        || operation.access() == ApiOperation.Access.BACK_UP)) {
+            request.getAccessRecord().enableLogging();
+        }
         if (operation == null) {
             request.sendResponse(
                     ApiError.UNKNOWN_OPERATION.toResponse("The operation " + target + " is not supported"));
@@ -100,6 +111,12 @@ public final class Api {
         long signedSeconds = request.getResendContext().signedSeconds();
         return signedSeconds >= 0
                 && context.catalog().getMedianWallMillis() / 1000 - signedSeconds > MAX_WRITE_AGE_SECONDS;
+    }
+
+    /** Returns the name of the supported operation that {@code target} denotes. */
+    public @Nullable String findOperationName(@Nullable CharSequence target) {
+        ApiOperation operation = target == null ? null : operationsByTarget.get(AsciiString.of(target));
+        return operation == null ? null : operation.name();
     }
 
     /** Returns whether the audit log records the requests for {@code target}. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.http.Response;
+import wold.gateway.http.StreamedBody;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonDocument;
 
@@ -67,6 +68,23 @@ public enum ApiError {
         int end = TYPE_OFFSET + typeBytes.length;
         return response.body().length >= end
                 && Arrays.equals(response.body(), TYPE_OFFSET, end, typeBytes, 0, typeBytes.length);
+    }
+
+    /** Returns the type of an error response. */
+    public static ApiError findType(Response response) {
+        StreamedBody streamed = response.streamedBody();
+        Response start = streamed == null
+                ? response
+                : Response.createJson(
+                        response.status(), streamed.chunks().iterator().next());
+        return Arrays.stream(values())
+                .filter(error -> error.isTypeOf(start))
+                .findFirst()
+                .orElse(INTERNAL);
+    }
+
+    public String getTypeName() {
+        return type.substring(type.indexOf('#') + 1);
     }
 
     public Response toResponse(String message) {

@@ -15,6 +15,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.http.Response;
+import wold.gateway.log.AccessRecord;
 import wold.transaction.protocol.ResendContext;
 
 /**
@@ -79,6 +80,11 @@ final class AuditedRequest implements ApiRequest {
     }
 
     @Override
+    public AccessRecord getAccessRecord() {
+        return request.getAccessRecord();
+    }
+
+    @Override
     public byte[] getBody() {
         return request.getBody();
     }
@@ -120,6 +126,12 @@ final class AuditedRequest implements ApiRequest {
 
     /** Formats the top-level string and Boolean members that {@code names} lists, each with a leading space. */
     private static String formatMembers(byte[] json, int length, Set<String> names) {
+        return readMembers(json, length, names).entrySet().stream()
+                .map(member -> " " + member.getKey() + "=" + quoteText(member.getValue()))
+                .collect(Collectors.joining());
+    }
+
+    static Map<String, String> readMembers(byte[] json, int length, Set<String> names) {
         Map<String, String> valueByName = new TreeMap<>();
         try (JsonParser parser = MAPPER.createParser(json, 0, length)) {
             parser.nextToken();
@@ -132,9 +144,7 @@ final class AuditedRequest implements ApiRequest {
         } catch (JacksonException _) {
             // A request with such a body is refused.
         }
-        return valueByName.entrySet().stream()
-                .map(member -> " " + member.getKey() + "=" + quoteText(member.getValue()))
-                .collect(Collectors.joining());
+        return valueByName;
     }
 
     private static String quoteText(String text) {

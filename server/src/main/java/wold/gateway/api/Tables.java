@@ -10,6 +10,7 @@ import wold.catalog.Catalog;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
+import wold.gateway.log.AccessRecord;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
 
@@ -26,10 +27,25 @@ public final class Tables {
     private final Map<String, KeySchema> schemas = new HashMap<>();
 
     private int useCount;
+    private @Nullable AccessRecord accessRecord;
 
     Tables(Catalog catalog, ArnScope scope) {
         this.scope = scope;
         this.catalog = catalog;
+    }
+
+    /** Sets the record of the request that is being decoded, which receives each table that it names. */
+    void setAccessRecord(@Nullable AccessRecord newRecord) {
+        accessRecord = newRecord;
+    }
+
+    private void recordTable(String name, @Nullable TableDefinition table) {
+        if (accessRecord != null) {
+            accessRecord.addTable(name);
+            if (table != null && table.options().logsAccess()) {
+                accessRecord.enableLogging();
+            }
+        }
     }
 
     /** Returns a counter that changes whenever a request obtains a schema, which may be outdated. */
@@ -48,6 +64,7 @@ public final class Tables {
         if (table == null) {
             throw createNotFoundError(parseName(nameOrArn));
         }
+        recordTable(table.name(), table);
         if (!table.isActive()) {
             // Until every shard has dropped the table, a gateway with an older map can still use it.
             throw new ApiException(ApiError.UNAVAILABLE, describeInactiveTable(table));
@@ -69,7 +86,9 @@ public final class Tables {
     public // Another instance only costs a new schema.
     boolean isCurrent(KeySchema schema) {
         useCount++;
-        return catalog.getTable(schema.getTable().name()) == schema.getTable();
+        TableDefinition table = catalog.getTable(schema.getTable().name());
+        recordTable(schema.getTable().name(), table);
+        return table == schema.getTable();
     }
 
     /** Returns the name of the table of this cluster that {@code nameOrArn} denotes. The table need not exist. */
@@ -79,6 +98,7 @@ public final class Tables {
         if (prefix.lookingAt()) {
             scope.checkArn(nameOrArn, prefix.group(1), prefix.group(2));
         }
+        recordTable(name, catalog.getTable(name));
         return name;
     }
 

@@ -213,7 +213,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Protoc
             stopReceiving(exchange);
         }
         hasResponded = true;
-        output.writeBytes(server.createHttp1Head(response));
+        output.writeBytes(server.createHttp1Head(response, exchange.getRequestId()));
         output.writeBytes(exchange.closesConnection ? CLOSING_HEAD_END : HEAD_END);
         if (!exchange.isHead()) {
             output.writeBytes(response.body());

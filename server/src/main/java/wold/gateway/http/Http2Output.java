@@ -67,8 +67,8 @@ final class Http2Output {
                 .writeInt((int) error.code());
     }
 
-    void writeHeaders(int streamId, Response response, boolean endOfStream) {
-        byte[] head = connection.getServer().createHttp2Head(response);
+    void writeHeaders(int streamId, long requestId, Response response, boolean endOfStream) {
+        byte[] head = connection.getServer().createHttp2Head(response, requestId);
         int length = (tableSizeUpdateDue ? 1 : 0) + head.length;
         int flags = Http2Flags.END_HEADERS | (endOfStream ? Http2Flags.END_STREAM : 0);
         ByteBuf frame = beginFrame(length, Http2FrameTypes.HEADERS, flags, streamId);

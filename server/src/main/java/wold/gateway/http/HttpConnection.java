@@ -11,7 +11,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     final ConnectionPrefetcher prefetcher = new ConnectionPrefetcher();
     private final HttpServer server;
     private final Channel channel;
+    private final String clientAddress;
     private final ConnectionStamp stamp;
 
     private @Nullable Protocol protocol;
@@ -75,6 +78,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     HttpConnection(HttpServer server, Channel channel, ConnectionStamp stamp) {
         this.server = server;
         this.channel = channel;
+        clientAddress = channel.remoteAddress() instanceof InetSocketAddress address
+                ? NetUtil.toSocketAddressString(address)
+                : "";
         this.stamp = stamp;
 
         progressNanos = server.getNanos();
@@ -82,6 +88,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     HttpServer getServer() {
         return server;
+    }
+
+    String getClientAddress() {
+        return clientAddress;
     }
 
     Channel getChannel() {

@@ -262,13 +262,17 @@ public final class HttpServer {
         }
     }
 
-    /** Returns the status line and headers, which end with a new request id. The next call may overwrite them. */
-    byte[] createHttp1Head(Response response) {
-        return responseHeaders.assignRequestId(http1Heads.getHead(response));
+    long allocateRequestId() {
+        return responseHeaders.allocateRequestId();
     }
 
-    /** Returns the header block, which ends with a new request id. The next call may overwrite it. */
-    byte[] createHttp2Head(Response response) {
-        return responseHeaders.assignRequestId(http2Heads.getHead(response));
+    /** Returns the status line and headers, which end with {@code requestId}. The next call may overwrite them. */
+    byte[] createHttp1Head(Response response, long requestId) {
+        return ResponseHeaders.assignRequestId(http1Heads.getHead(response), requestId);
+    }
+
+    /** Returns the header block, which ends with {@code requestId}. The next call may overwrite it. */
+    byte[] createHttp2Head(Response response, long requestId) {
+        return ResponseHeaders.assignRequestId(http2Heads.getHead(response), requestId);
     }
 }

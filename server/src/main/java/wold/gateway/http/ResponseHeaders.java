@@ -52,9 +52,13 @@ final class ResponseHeaders {
         return second;
     }
 
-    /** Overwrites the end of {@code encodedHead} with the next request id. */
-    byte[] assignRequestId(byte[] encodedHead) {
-        long id = nextRequestId++;
+    long allocateRequestId() {
+        return nextRequestId++;
+    }
+
+    /** Overwrites the end of {@code encodedHead} with {@code requestId}. */
+    static byte[] assignRequestId(byte[] encodedHead, long requestId) {
+        long id = requestId;
         for (int count = 1; count <= REQUEST_ID_CHARS; count++, id >>>= 4) {
             encodedHead[encodedHead.length - count] = (byte) HEX.toLowHexDigit((int) id);
         }

@@ -21,6 +21,8 @@ public record NodeConfig(
         Path dataDirectory,
         Path markerDirectory,
         Path witnessDirectory,
+        Path accessLogDirectory,
+        int accessLogMib,
         MasterKeySource masterKeySource,
         Resources resources,
         int loopPeriodMicros,
@@ -39,6 +41,8 @@ public record NodeConfig(
                             "data_directory",
                             "marker_directory",
                             "witness_directory",
+                            "access_log_directory",
+                            "access_log_mib",
                             "master_key_file",
                             "master_key_command",
                             "nodes_per_machine",
@@ -82,6 +86,9 @@ public record NodeConfig(
                 table.getInt("loops", 1, Transport.MAX_LOOP_COUNT, share.loopCount()),
                 table.getInt("memory_mib", Resources.MIN_MEMORY_MIB, Resources.MAX_MEMORY_MIB, share.memoryMib()),
                 share.sharesCore());
+        Path witnessDirectory = table.hasKey("witness_directory")
+                ? table.getPath("witness_directory")
+                : file.toAbsolutePath().resolveSibling("");
         Path recoveryCaFile = table.getPath("cluster_file")
                 .resolveSibling(RECOVERY_AUTHORITY_DIRECTORY)
                 .resolve("ca.pem");
@@ -92,9 +99,11 @@ public record NodeConfig(
                 resolveListenAddress(table, "endpoint", MemberConfig.parseEndpoint(self.endpoint()), loopbackOnly),
                 table.getPath("data_directory"),
                 table.hasKey("marker_directory") ? table.getPath("marker_directory") : Path.of("/dev/shm"),
-                table.hasKey("witness_directory")
-                        ? table.getPath("witness_directory")
-                        : file.toAbsolutePath().resolveSibling(""),
+                witnessDirectory,
+                table.hasKey("access_log_directory")
+                        ? table.getPath("access_log_directory")
+                        : witnessDirectory.resolve(self.name() + "-access-log"),
+                table.getInt("access_log_mib", 8, 1 << 24, 1024),
                 readMasterKeySource(table, file),
                 resources,
                 table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
@@ -115,6 +124,8 @@ public record NodeConfig(
                 dataDirectory,
                 markerDirectory,
                 witnessDirectory,
+                accessLogDirectory,
+                accessLogMib,
                 masterKeySource,
                 newResources,
                 loopPeriodMicros,

@@ -73,6 +73,10 @@ public final class Metrics {
                         "client_error", snapshot.sumGateways(GatewayStatistics::clientErrorTotal),
                         "server_error", snapshot.sumGateways(GatewayStatistics::serverErrorTotal),
                         "throttled", snapshot.sumGateways(GatewayStatistics::throttledTotal)));
+        addCounter(
+                "access_log_dropped_lines",
+                "Lines that the access log lacks because of its rate limit or its disk",
+                snapshot.sumGateways(GatewayStatistics::droppedLogLineTotal));
         addCounters(
                 "refusals",
                 "Decisions to refuse work for load or capacity, by reason",

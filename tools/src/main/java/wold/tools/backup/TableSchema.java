@@ -42,7 +42,8 @@ record TableSchema(
         @JsonSetter(nulls = Nulls.SET) @Nullable Boolean restored,
         @JsonSetter(nulls = Nulls.SET) @Nullable Integer settingsVersion,
         @JsonSetter(nulls = Nulls.SET) @Nullable Map<String, JsonNode> options) {
-    private static final List<String> OPTION_NAMES = List.of("InvocationIdRequired", "Tags", "WarmThroughput");
+    private static final List<String> OPTION_NAMES =
+            List.of("AccessLogEnabled", "InvocationIdRequired", "Tags", "WarmThroughput");
     private static final String LOCAL_INDEXES = "LocalSecondaryIndexes";
     private static final String NOT_FOUND = "ResourceNotFoundException";
 

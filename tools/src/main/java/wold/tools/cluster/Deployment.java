@@ -172,9 +172,14 @@ public record Deployment(
             Path configFile = hostDirectory.resolve(node.name() + ".toml");
             if (!Files.exists(configFile)) {
                 Map<String, Object> settings = Map.of(
-                        "cluster_file", ClusterDirectory.CONFIG_FILE,
-                        "data_directory", getDataDirectory(node).toString(),
-                        "nodes_per_machine", nodes.size());
+                        "cluster_file",
+                        ClusterDirectory.CONFIG_FILE,
+                        "data_directory",
+                        getDataDirectory(node).toString(),
+                        "access_log_directory",
+                        getDataDirectory(node) + "-access-log",
+                        "nodes_per_machine",
+                        nodes.size());
                 List<Member> otherSeeds =
                         seeds.stream().filter(seed -> seed.id() != node.id()).toList();
                 PrivateFiles.writeText(

@@ -41,6 +41,15 @@ public final class TableCommand {
         System.out.println("Table " + tableName + (isRequired ? " refuses" : " accepts") + " writes without an id.");
     }
 
+    @Command(name = "log-access", description = "Record each request for a table in the nodes' access logs.")
+    void logAccess(
+            @Mixin ClusterFileOption cluster,
+            @Parameters(paramLabel = "TABLE") String tableName,
+            @Parameters(paramLabel = "true|false", arity = "1") boolean isEnabled) {
+        updateTable(cluster, tableName, "AccessLogEnabled", isEnabled);
+        System.out.println("Access to table " + tableName + (isEnabled ? " is" : " is not") + " logged.");
+    }
+
     @Command(
             name = "list-deleted",
             description = "Print the deleted tables that can be undeleted, oldest first, as JSON.")

@@ -87,6 +87,7 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
         }
         actions = Parameters.require(actions, "TransactItems");
         clientToken = tokenText == null ? null : context.digests().digestToken(tokenText);
+        call.getAccessRecord().setToken(tokenText);
         unboundActions = new UnboundAction[actions.size()];
         keyLocators = new long[actions.size()];
         operations = new ArrayList<>(actions.size());

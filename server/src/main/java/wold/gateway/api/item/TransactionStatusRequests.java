@@ -59,7 +59,15 @@ public final class TransactionStatusRequests {
     }
 
     private static Digest readToken(Call call) {
-        return call.getContext().digests().digestToken(Parameters.readOnlyString(call.getJson(), "ClientRequestToken"));
+        String text = Parameters.readOnlyString(call.getJson(), "ClientRequestToken");
+        Digest token = call.getContext().digests().digestToken(text);
+        call.getAccessRecord().setToken(text);
+        // A token's outcome can hold an item of any table.
+        if (call.getContext().catalog().getTables().stream()
+                .anyMatch(table -> table.options().logsAccess())) {
+            call.getAccessRecord().enableLogging();
+        }
+        return token;
     }
 
     private static void handleResult(Call call, Result result) {

@@ -28,10 +28,12 @@ final class TableSettings {
     private static final int UNLIMITED_THROUGHPUT = -1;
 
     private static final String INVOCATION_ID_REQUIRED = "InvocationIdRequired";
+    private static final String ACCESS_LOGGED = "AccessLogEnabled";
     private static final String READ_UNITS = "ReadUnitsPerSecond";
     private static final String WRITE_UNITS = "WriteUnitsPerSecond";
 
     private @Nullable Boolean requiresInvocationId;
+    private @Nullable Boolean logsAccess;
     private Map<String, Integer> warmUnits = Map.of();
 
     /** Returns {@code table} with the options that the request has named. */
@@ -44,6 +46,7 @@ final class TableSettings {
                 deletionProtected,
                 conflictMode,
                 requiresInvocationId,
+                logsAccess,
                 warmUnits.get(READ_UNITS),
                 warmUnits.get(WRITE_UNITS));
     }
@@ -52,6 +55,7 @@ final class TableSettings {
     static void writeOptions(JsonGenerator json, TableDefinition table) {
         TableOptions options = table.options();
         json.writeBooleanProperty(INVOCATION_ID_REQUIRED, options.requiresInvocationId())
+                .writeBooleanProperty(ACCESS_LOGGED, options.logsAccess())
                 .writeObjectPropertyStart("WarmThroughput")
                 .writeNumberProperty(READ_UNITS, options.warmThroughput().readUnits())
                 .writeNumberProperty(WRITE_UNITS, options.warmThroughput().writeUnits())
@@ -64,6 +68,7 @@ final class TableSettings {
     void readSetting(JsonReader json, String name) {
         switch (name) {
             case INVOCATION_ID_REQUIRED -> requiresInvocationId = json.readBoolean();
+            case ACCESS_LOGGED -> logsAccess = json.readBoolean();
             case "WarmThroughput" ->
                 warmUnits = readIntegers(json, List.of(READ_UNITS, WRITE_UNITS), 1, Integer.MAX_VALUE);
             case "BillingMode" -> json.readEnum(BillingMode.values());

@@ -1,0 +1,160 @@
+package wold.gateway.log;
+
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonWriteFeature;
+import wold.time.Clock;
+
+/** Formats the access log of one loop as JSON lines, and passes them on in batches. It never blocks. */
+public final class AccessLog {
+    public static final int MAX_DENIALS_PER_SECOND = 100;
+
+    private static final int BATCH_BYTES = 64 << 10;
+    private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .rootValueSeparator((String) null)
+            .build();
+    private static final DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
+
+    private final Clock clock;
+    private final Sink sink;
+    private final ByteArrayOutputStream batch = new ByteArrayOutputStream();
+    private final JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), batch);
+    private final int[] denialCounts = new int[Denial.values().length];
+    private final AtomicLong droppedTotal = new AtomicLong();
+    private final AtomicLong unreportedDropCount = new AtomicLong();
+    private int batchLineCount;
+    private long batchStartNanos;
+    private long secondStartNanos;
+    private long timeMillis = Long.MIN_VALUE;
+    private String timeText = "";
+
+    /** Each has its own rate limit, so that anonymous requests cannot hide the denials of a valid key. */
+    public enum Denial {
+        UNAUTHENTICATED,
+        UNAUTHORIZED
+    }
+
+    /** The destination of a node's lines. */
+    public interface Sink {
+        /** Must not block. Calls {@code onDropped}, from any thread, if it does not store {@code lines}. */
+        void writeLines(byte[] lines, Runnable onDropped);
+    }
+
+    public AccessLog(Clock clock, Sink sink) {
+        this.clock = clock;
+        this.sink = sink;
+        batchStartNanos = clock.getNanos();
+        secondStartNanos = batchStartNanos;
+    }
+
+    /** Returns whether the rate limit permits a line, and otherwise counts that line as dropped. */
+    public boolean tryAdmitDenial(Denial denial) {
+        if (denialCounts[denial.ordinal()] == MAX_DENIALS_PER_SECOND) {
+            countDrops(1);
+            return false;
+        }
+        denialCounts[denial.ordinal()]++;
+        return true;
+    }
+
+    public void writeLine(
+            AccessRecord record,
+            long requestId,
+            String clientAddress,
+            int status,
+            String outcome,
+            long durationMicros) {
+        beginLine();
+        json.writeStringProperty("request_id", HexFormat.of().toHexDigits(requestId));
+        json.writeStringProperty("client", clientAddress);
+        writeIfPresent("key", record.accessKeyId);
+        writeIfPresent("operation", record.operation);
+        json.writeArrayPropertyStart("tables");
+        for (String name : record.tableNames) {
+            json.writeString(name);
+        }
+        json.writeEndArray();
+        writeIfPresent("token", record.token);
+        json.writeNumberProperty("status", status);
+        json.writeStringProperty("outcome", outcome);
+        json.writeNumberProperty("duration_us", durationMicros);
+        json.writeEndObject().writeRaw('\n');
+        batchLineCount++;
+        if (batch.size() >= BATCH_BYTES) {
+            flushBatch(0);
+        }
+    }
+
+    /** Call it every few milliseconds. */
+    public void tick() {
+        long nowNanos = clock.getNanos();
+        if (nowNanos - secondStartNanos >= TimeUnit.SECONDS.toNanos(1)) {
+            secondStartNanos = nowNanos;
+            Arrays.fill(denialCounts, 0);
+            reportDrops();
+        }
+        if (batchLineCount > 0 && nowNanos - batchStartNanos >= BATCH_NANOS) {
+            flushBatch(0);
+        }
+    }
+
+    public long getDroppedTotal() {
+        return droppedTotal.get();
+    }
+
+    private void reportDrops() {
+        long dropCount = unreportedDropCount.getAndSet(0);
+        if (dropCount > 0) {
+            beginLine();
+            json.writeNumberProperty("dropped_lines", dropCount)
+                    .writeEndObject()
+                    .writeRaw('\n');
+            flushBatch(dropCount);
+        }
+    }
+
+    private void flushBatch(long reportedDropCount) {
+        json.flush();
+        int lineCount = batchLineCount;
+        sink.writeLines(batch.toByteArray(), () -> {
+            countDrops(lineCount);
+            unreportedDropCount.addAndGet(reportedDropCount);
+        });
+        batch.reset();
+        batchLineCount = 0;
+        batchStartNanos = clock.getNanos();
+    }
+
+    private void countDrops(int lineCount) {
+        droppedTotal.addAndGet(lineCount);
+        unreportedDropCount.addAndGet(lineCount);
+    }
+
+    private void beginLine() {
+        long wallMillis = clock.getWallMillis();
+        if (wallMillis != timeMillis) {
+            timeMillis = wallMillis;
+            timeText = TIME_FORMAT.format(Instant.ofEpochMilli(wallMillis));
+        }
+        json.writeStartObject().writeStringProperty("time", timeText);
+    }
+
+    private void writeIfPresent(String name, @Nullable String value) {
+        if (value != null) {
+            json.writeStringProperty(name, value);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package wold.node.monitoring;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.logging.ErrorManager;
+import java.util.logging.FileHandler;
+import java.util.logging.Formatter;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.gateway.log.AccessLog;
+import wold.node.StartupException;
+
+/** Writes a node's access log to rotating files, on its own thread. A slow or full disk drops lines, and delays no request. */
+public final class AccessLogFiles implements AccessLog.Sink {
+    private static final Logger LOG = LoggerFactory.getLogger(AccessLogFiles.class);
+    private static final int FILE_COUNT = 8;
+    private static final int MAX_QUEUED_BATCHES = 256;
+
+    private final BlockingQueue<Batch> batches = new ArrayBlockingQueue<>(MAX_QUEUED_BATCHES);
+    private final Path directory;
+    private final long maxBytes;
+    private FileHandler handler;
+    private boolean hasFailed;
+
+    private record Batch(byte[] lines, Runnable onDropped) {}
+
+    private AccessLogFiles(Path directory, long maxBytes) throws IOException {
+        this.directory = directory;
+        this.maxBytes = maxBytes;
+        handler = openHandler();
+    }
+
+    public static AccessLogFiles startWriter(Path directory, long maxBytes) {
+        try {
+            var files = new AccessLogFiles(directory, maxBytes);
+            Thread.ofPlatform().name("access-log").daemon().start(files::writeBatches);
+            return files;
+        } catch (IOException exception) {
+            throw new StartupException("cannot open access_log_directory=" + directory + ": " + exception, exception);
+        }
+    }
+
+    @Override
+    public void writeLines(byte[] lines, Runnable onDropped) {
+        if (!batches.offer(new Batch(lines, onDropped))) {
+            onDropped.run();
+        }
+    }
+
+    private void writeBatches() {
+        try {
+            while (true) {
+                writeBatch(batches.take());
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void writeBatch(Batch batch) {
+        boolean hadFailed = hasFailed;
+        String text = new String(batch.lines(), StandardCharsets.US_ASCII);
+        try {
+            if (hadFailed) {
+                handler.close();
+                handler = openHandler();
+                hasFailed = false;
+            }
+            // The failed write may have left an incomplete line.
+            handler.publish(new LogRecord(Level.INFO, hadFailed ? "\n" + text : text));
+        } catch (IOException _) {
+            // The first failure was reported.
+        }
+        if (hasFailed) {
+            batch.onDropped().run();
+            if (!hadFailed) {
+                LOG.warn("dropping lines, because a write to access_log_directory={} failed", directory);
+            }
+        }
+    }
+
+    private FileHandler openHandler() throws IOException {
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        var opened = new FileHandler(
+                directory.toString().replace("%", "%%") + "/access-%g.jsonl", maxBytes / FILE_COUNT, FILE_COUNT, true);
+        opened.setFormatter(new Formatter() {
+            @Override
+            public String format(LogRecord record) {
+                return record.getMessage();
+            }
+        });
+        opened.setErrorManager(new ErrorManager() {
+            @Override
+            public synchronized void error(String message, Exception exception, int code) {
+                hasFailed = true;
+            }
+        });
+        return opened;
+    }
+}
