@@ -83,9 +83,6 @@ public final class Checkpointer {
 
     private final PacedTask writeTask;
     private volatile @Nullable CheckpointWriter writer;
-    /** Only the write task uses it. */
-    private double stepCredit;
-
     private volatile boolean isUrgent;
     private CheckpointPace pace;
     /** The written share of the running checkpoint, or 1 if none is being written. */
@@ -241,17 +238,9 @@ public final class Checkpointer {
     }
 
     private long runWriteStep() {
-        double compactionBacklog = disk.engine().getCompactionBacklog();
-        if (compactionBacklog >= 1) {
+        if (disk.engine().hasCompactionBacklog()) {
             return BACKLOG_POLL_NANOS;
         }
-        // Merges get a growing share of the executor's turns, so writes slow down to their rate instead of stopping at
-        // the limit.
-        stepCredit += (1 - compactionBacklog) * (1 - compactionBacklog);
-        if (stepCredit < 1) {
-            return 0;
-        }
-        stepCredit--;
         long startNanos = context.clock().getNanos();
         CheckpointWriter currentWriter = Objects.requireNonNull(writer);
         if (!currentWriter.runStep()) {

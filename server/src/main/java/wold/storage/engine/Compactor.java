@@ -96,9 +96,8 @@ final class Compactor {
         task.requestRun();
     }
 
-    /** Returns 0 up to the files of the widest merge, and 1 from the number at which checkpoints wait. */
-    double getBacklogFraction() {
-        return Math.clamp(((double) getMaxFileCount() / policy.getMaxWidth() - 1) / (BACKLOG_WIDTH_FACTOR - 1), 0, 1);
+    boolean hasBacklog() {
+        return getMaxFileCount() >= BACKLOG_WIDTH_FACTOR * policy.getMaxWidth();
     }
 
     private long runStep() {
@@ -148,9 +147,8 @@ final class Compactor {
         long reserveBytes = context.settings().reserveBytes();
         long spareBytes = freeBytes - reserveBytes - context.settings().getWriteBufferBytes();
         // While writes are refused or wait anyway, a merge may use most of the reserve to free more.
-        long maxOutputBytes = spareBytes > 0 && getBacklogFraction() < 1
-                ? spareBytes
-                : Math.max(freeBytes / 2, freeBytes - reserveBytes / 4);
+        long maxOutputBytes =
+                spareBytes > 0 && !hasBacklog() ? spareBytes : Math.max(freeBytes / 2, freeBytes - reserveBytes / 4);
         long storeBytes = IntStream.range(0, partitions.size())
                 .mapToLong(index -> estimateOutputBytes(measureFiles(index), false))
                 .sum();

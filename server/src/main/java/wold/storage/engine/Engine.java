@@ -170,9 +170,9 @@ public final class Engine implements AutoCloseable {
         compactor.isCheckpointUrgent = isUrgent;
     }
 
-    /** Returns a fraction from 0 to 1. At 1, checkpoints must wait for compaction, which bounds the number of files. */
-    public double getCompactionBacklog() {
-        return compactor.getBacklogFraction();
+    /** Returns whether checkpoints must wait for compaction, which bounds the number of files. */
+    public boolean hasCompactionBacklog() {
+        return compactor.hasBacklog();
     }
 
     /**
