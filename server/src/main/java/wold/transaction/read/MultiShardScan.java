@@ -239,7 +239,9 @@ final class MultiShardScan {
         }
         // With writes in a second shard, another round would end early too.
         boolean isOnlyWrittenPart = parts.stream().allMatch(part -> part.shard == failedPart.shard || part.valid);
-        if (rows.isEmpty() || (busyShard == NO_SHARD && isOnlyWrittenPart)) {
+        // A client that has passed a start key reads further pages, and gets their rows sooner without another round.
+boolean isFirstPage = selection.range().start().length <= KeyLayout.PREFIX_BYTES;
+if (rows.isEmpty() || (isFirstPage && busyShard == NO_SHARD && isOnlyWrittenPart)) {
             busyShard = failedPart.shard;
             isLeavingPartition = false;
             return true;
