@@ -50,6 +50,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [raft-core](raft-core.md): Our own Raft core for all shards of a node.
 - [pinned-quorums](pinned-quorums.md): The survivors of an outage vouch for each other, so a reboot no longer waits for the absent site.
 - [upgrade-rollback](upgrade-rollback.md): A rollback assigns a new cluster id, which replaces the inference of rollbacks.
+- [background-work](background-work.md): Large pages, backups and catch-up yield to writes.
 - [catch-up](catch-up.md): Log entries for an absent replica spill to a ring file.
 - [lost-disks](lost-disks.md): A quorum of empty or old disks cannot elect a leader.
 - [failure-detection](failure-detection.md): One failure detector, whose timeout falls again after a stall.

@@ -44,7 +44,22 @@ below the ranks of retries, so a request that was refused once could be refused 
 | The first 100 ms are none. A lasting backlog then lowers the level too late for `LoadControlTest` | 1 of 24 | 4 | 646 to 885 |
 | **A pause counts, in full, only from 160 ms on** | 1 of 24 | 4 | 660 to 851 |
 
-The larger steps ended in a stall of all writes for over a second, in 10 of the 16 seeds. The likely cause is that checkpoints stop altogether at a compaction backlog, which nothing paces. That was not traced.
+The larger steps ended in a stall of all writes for over a second, in 10 of the 16 seeds.
+
+## The stall at a compaction backlog
+
+The stall needs no larger steps. With that test's nodes, disk operations of up to 10 ms and 3,500/s, no write committed from 5 to 20 s. A trace showed two nodes with the maximum of files in a partition,
+their checkpoints at 0% and their logs paused. Those simulated nodes have far smaller pages than a real one, which is the likely reason why their merges are so slow.
+
+The commit "Give merges more turns than checkpoints as their backlog grows" gave merges a growing share of the turns before that limit, and was reverted. Pauses in proportion to a step's duration had had no effect, because simulated time stands still within a step.
+
+| nodes, all simulated | without | with |
+| --- | --- | --- |
+| Small pages, 10 ms, a cubic share | gaps of up to 15 s | gaps of up to 1.5 s, but under 100 writes/s after 20 s |
+| 4 KiB pages, a starved checkpoint thread, 70 s | 59,505 writes; the worst second had 455 | 59,427; 436 |
+| The same with half the speed and a fan-in of 3, 260 s | 87,748; 171 | 87,268; 147 |
+
+With real pages, merges and checkpoints settle below the limit, because they take turns. A disk on which one merge lasts as long as dozens of checkpoints would still stall writes.
 
 ## Left
 

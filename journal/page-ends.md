@@ -37,6 +37,17 @@ These are single runs on a busy machine, during 1,000 purchases/s, of two tables
 | a second round after any failure | 1,260, 1,180 | 0.65 s |
 | kept: a second round only if one shard failed | 1,430, 1,650 | 0.56 s |
 
-Not tried: a first pass could skip its wait once it sees a mark that is newer than the read.
+**Remedies.** One reader in the simulator, for 20 s each, with 24 shards, 6,000 or more items, and transactions of two puts. The cells are items/s, from one seed.
+
+| reader | 20 transactions/s | 100 | 1,000 |
+| --- | --- | --- | --- |
+| As above | 80,600 | 12,600 | 4,100 |
+| 1: a first pass stops waiting once a newer mark exists | 78,900 | 11,900 | 5,300 |
+| 2: only a page without a start key takes a second round | 80,900 | 14,300 | 4,000 |
+| **1 and 2** | 81,400 | 16,200 | 5,000 |
+| A first pass never waits | 62,700 | 12,600 | 7,100 |
+| That and 2 | 65,400 | 17,900 | 6,900 |
+
+Without the wait, a scan directly after a commit would end early again, so part of the cost remains. The real cluster was not measured again.
 
 **Left as it was.** The limit on expression work and that of 4,096 shards ([H53](bugs/h53-scan-with-many-shards.md)) still end a page, since each bounds the time of one request.

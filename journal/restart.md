@@ -41,3 +41,34 @@ Machine 1 was the slowest, and misses the target in every row. Two causes showed
   had been suspected for 300 ms. With leaders in two sites, the median was 195 ms and 1.4% were late.
 
 Nodes with one core skip the warm-up, so these changes do not affect them; see [load-control.md](load-control.md#restart-of-all-nodes).
+
+## The first 15 seconds
+
+The target then became 15 s from the kill. We sampled each thread's CPU time and each node's metrics once a second, in `kill-all` at 16,000/s on a busy machine.
+
+| seconds after the kill | finding | change |
+| --- | --- | --- |
+| 0 to 6 | Two JVMs each built every command's parser and checked the TLS files, for which Netty loaded Bouncy Castle | One parser, one check, and the JDK reads the key. The loops started after 3.5 s |
+| 6 to 10 | Interpreted loops answered up to 79,000 requests/s with 503, while they held elections and applied their logs | The client port stays closed |
+| | In two of three restarts, site b won nearly every election, because site a started up to 2 s later | Other sites wait 5 s. With 3 s, b still won in one of three |
+| 10 to 30 | Sites b and c took the cluster for busy, and sent their clients to the cold leader until they had warmed up | Pings carry the cluster's start time |
+| | A node that led only the metadata group admitted clients at once | Only data shards count |
+| 25 to 45 | The resumed warm-up made the leader lag again. At a fifth of its speed it still caused refusals in one of three restarts | A leader under load does not run it |
+
+The changes were not measured apart. Wrong guesses: recovery of pending transactions takes no visible time, and neither `-XX:TieredStopAtLevel=1` nor `-XX:Tier3DelayOn=1` recovered within 48 s, in one run each.
+
+| build, at 16,000/s | seconds until every second had 99.9% on time | seconds of traffic late |
+| --- | --- | --- |
+| 24c897ca | 33.9 | 16.1 |
+| With a wait of 3 s, and a slow warm-up on the leader | 39.7 (13, but for one later burst), 21.4 (site b led), 13.9 (without `AlwaysPreTouch`) | 11.1, 13.2, 10.6 |
+| deef9338, with encryption, on a machine that missed 99.9% before the kill | over 38, three times | 23.1, 23.7, 22.5 |
+
+The machine's load differed between the rows, so they do not show that the target is met.
+
+What remains is compilation. The optimizing compiler is busy for 8 to 14 s after the port opens, and the first 2 or 3 s commit almost nothing. The next design to try is an ahead-of-time cache with
+method profiles. It must be trained with the JVM and the jars of each installation.
+
+## A planned restart
+
+`cluster restart` asks each node to exit, and relies on its supervisor, so it needs no login. A command template for SSH was not built: it would send SIGTERM, which cannot be cancelled and can
+[pin a quorum](pinned-quorums.md). Batches stay within one site, which needs no knowledge of the placement.

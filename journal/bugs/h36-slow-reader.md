@@ -20,10 +20,9 @@ last request, which closed the connection once the last chunk was generated, bef
 also covers a connection whose output has ended (`ClosingConnectionTest`). The tester's script was not kept. A new one reads seven responses of 5 to 8 MB at
 100 KB/s: the old code truncated one, the new code none.
 
-**Open,** found by a model tester of the fixes for H81 and H82. A keep-alive client that read nothing was closed after 141 s instead of 20 s, with 3.85 MB in the
-kernel's send buffer. If all output fits there, `enforceTimeouts` measures it only after the idle timeout. No fix was attempted: an earlier measurement adds
-system calls for healthy connections, and exposes more slow readers to a close by the inexact progress check below.
-`ArrivalStampTest.closesKeepAliveConnectionAtTransferTimeout` is an expected failure.
+**Output in the kernel,** found by a model tester of the fixes for H81 and H82. A keep-alive client that read nothing was closed after 141 s instead of 20 s, with 3.85 MB in the
+kernel's send buffer. The sweep now measures that buffer once after the output has paused, so a busy connection pays no system call.
+`ArrivalStampTest.closesKeepAliveConnectionAtTransferTimeout` was an expected failure before.
 
 **Lead.** The progress check misses a send queue that is refilled to the same length before every sweep. A unit test with a 64 KB send buffer, one 2 MB write
 and an exactly periodic reader lost its connection that way after 20 s. This was not tried on a real cluster.

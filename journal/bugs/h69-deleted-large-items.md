@@ -11,5 +11,5 @@ updates that shrink items. With free space, those and sparse deletions still wai
 
 **Cost.** Up to one more sample of 128 rows per partition and new file, while items are deleted or the disk is full.
 
-**Open.** The model tester of this fix deleted 40% of the large items, which freed nothing (`partial_deletion_frees_no_space`). No fix was tried.
-`freesTwoFifthsOfTheLargeRowsBesideManySmallOnes` is expected to fail.
+**A partial deletion.** The model tester of this fix deleted 40% of the large items, which freed nothing (`partial_deletion_frees_no_space`). The sample now tells deleted rows from overwritten ones, and their size counts towards the limit of 25% for deletions.
+`freesTwoFifthsOfTheLargeRowsBesideManySmallOnes` was an expected failure before.

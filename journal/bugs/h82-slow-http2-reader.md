@@ -15,12 +15,11 @@ The script passes. Tests that expect a close after one step of their manual cloc
 
 **Cost.** A stalled HTTP/2 client can hold 512 KB more of the HTTP memory budget.
 
-**Open.** A model tester of the fixes for H81 and H82 found two more cases with Node.js at 2 Mbit/s (`slow_http2_reader_streams`). Neither gives a wrong answer.
-No fix was attempted, because no small one is clearly safe. Each has an expected failure in `ArrivalStampTest`, which passes if a frame takes only 10 ms.
+**Two more cases.** A model tester of the fixes for H81 and H82 found two more cases with Node.js at 2 Mbit/s (`slow_http2_reader_streams`). Neither gives a wrong answer.
+Each had an expected failure in `ArrivalStampTest`, which now passes. The script was not run again.
 
 - Of 100 `GetItem` of 100 KB with a stream window of 64 KB, 26 succeeded before the node reset the streams (`keepsStreamWhileClientReadsItsWindow`).
-  `isStalledSince` counts 20 s from when a stream's data is queued, not delivered. Counting the connection's progress instead would keep an abandoned stream and
-  its memory for as long as the connection is busy. A correct fix needs each stream's offset in the acknowledged output, across TLS.
+  `isStalledSince` counted 20 s from when a stream's data is queued, not delivered. Counting the connection's progress instead would keep an abandoned stream and
+  its memory for as long as the connection is busy. Each stream now keeps its offset in the output, and its timeout starts once the client's host has acknowledged that offset. TLS only makes this estimate late.
 - Of 3,000 `GetItem` of 2 KB, about 550 got status 503, with `GOAWAY` (`servesRequestWhileClientReadsUnstreamedOutput`). Unstreamed responses ignore the streaming
-  quota, so the output exceeds 576 KB, reads stop and the connection becomes stale. Applying the quota would change the path of every small response, and
-  remove the backpressure on such a client. The staleness check must stay, because it keeps a delayed write from starting.
+  quota, so the output exceeds 576 KB, reads stop and the connection becomes stale. Bodies now wait in their streams while 384 KB are unsent, as they do for a closed window, under the same memory budget. The staleness check must stay, because it keeps a delayed write from starting.

@@ -240,8 +240,8 @@ final class MultiShardScan {
         // With writes in a second shard, another round would end early too.
         boolean isOnlyWrittenPart = parts.stream().allMatch(part -> part.shard == failedPart.shard || part.valid);
         // A client that has passed a start key reads further pages, and gets their rows sooner without another round.
-boolean isFirstPage = selection.range().start().length <= KeyLayout.PREFIX_BYTES;
-if (rows.isEmpty() || (isFirstPage && busyShard == NO_SHARD && isOnlyWrittenPart)) {
+        boolean isFirstPage = selection.range().start().length <= KeyLayout.PREFIX_BYTES;
+        if (rows.isEmpty() || (isFirstPage && busyShard == NO_SHARD && isOnlyWrittenPart)) {
             busyShard = failedPart.shard;
             isLeavingPartition = false;
             return true;

@@ -1,9 +1,9 @@
 package wold.transaction.read;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ import wold.transaction.replica.ShardLeader;
 /** Reads pages. The commit behind a write mark may already have been reported, so a page learns its outcome or ends before it. */
 final class RangeReader {
     private static final int APPLY_POLL_MILLIS = 50;
-private static final int MARK_POLL_MILLIS = 5;
+    private static final int MARK_POLL_MILLIS = 5;
     /** A range is first read up to this size. One that holds more is read again in a large scan. */
     private static final int SMALL_SCAN_BYTES = 32 << 10;
     /** The last row of a small scan can have the maximum item size. */
@@ -102,23 +102,36 @@ private static final int MARK_POLL_MILLIS = 5;
                         }
                     };
                     context.timers().scheduleTask(context.settings().get().markWaitMillis(), endWait);
-if (!delaysWrites) { pollNewMark(read.leader, range, markedRows, () -> hasEnded[0], endWait); }
+                    if (!delaysWrites) {
+                        pollNewMark(read.leader, range, markedRows, () -> hasEnded[0], endWait);
+                    }
                     awaitMarks(read.leader, markedRows.iterator(), endWait);
                 },
                 () -> evaluateRead(read, range));
     }
 
     /** Runs {@code endWait} once a later write has a mark in {@code range}, since that fails the second pass anyway. */
-private void pollNewMark(ShardLeader leader, Request.Range range, List<MarkedRow> markedRows, BooleanSupplier hasEnded, Runnable endWait) {
-context.timers().scheduleTask(MARK_POLL_MILLIS, () -> {
-if (hasEnded.getAsBoolean() || !leader.isServing()) { return; }
-var oldMarks = markedRows.stream().map(MarkedRow::mark).collect(Collectors.toSet());
-if (new RangeTail(items, leader, range).markedRows.stream().anyMatch(row -> !oldMarks.contains(row.mark()))) { endWait.run(); }
-else { pollNewMark(leader, range, markedRows, hasEnded, endWait); }
-});
-}
+    private void pollNewMark(
+            ShardLeader leader,
+            Request.Range range,
+            List<MarkedRow> markedRows,
+            BooleanSupplier hasEnded,
+            Runnable endWait) {
+        context.timers().scheduleTask(MARK_POLL_MILLIS, () -> {
+            if (hasEnded.getAsBoolean() || !leader.isServing()) {
+                return;
+            }
+            var oldMarks = markedRows.stream().map(MarkedRow::mark).collect(Collectors.toSet());
+            if (new RangeTail(items, leader, range)
+                    .markedRows.stream().anyMatch(row -> !oldMarks.contains(row.mark()))) {
+                endWait.run();
+            } else {
+                pollNewMark(leader, range, markedRows, hasEnded, endWait);
+            }
+        });
+    }
 
-private void awaitMarks(ShardLeader leader, Iterator<MarkedRow> markedRows, Runnable onResolved) {
+    private void awaitMarks(ShardLeader leader, Iterator<MarkedRow> markedRows, Runnable onResolved) {
         while (leader.isServing() && markedRows.hasNext()) {
             MarkedRow row = markedRows.next();
             Mark mark = items.findWriteMark(leader, row.markedKey());
