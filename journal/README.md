@@ -89,6 +89,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [raft-cache-misses](raft-cache-misses.md): Fewer cache misses for each visit to a Raft group.
 - [replica-cpu](replica-cpu.md): Cheaper checkpoints, and the changes and JVM options that gained nothing.
 - [event-loop](event-loop.md): Paced event loops, and their peer connections.
+- [two-paths](two-paths.md): Periods follow the load, and hot votes get iterations of their own.
 - [loop-period](loop-period.md): The loop period grows while the cores are busy.
 - [transport-cpu](transport-cpu.md): epoll and BoringSSL stay; io_uring, other allocators and faster LZ4 settings gain nothing.
 - [packet-loss](packet-loss.md): Links between sites stripe frames over several connections, with parity.
