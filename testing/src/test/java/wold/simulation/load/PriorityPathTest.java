@@ -1,4 +1,5 @@
 package wold.simulation.load;
+import java.util.concurrent.atomic.AtomicLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.REMOTE_SHARD;
@@ -29,11 +30,11 @@ class PriorityPathTest {
         scenario.getLeader(REMOTE_SHARD).extraDiskLatencyNanos = leaderSyncMillis * MILLISECOND;
         scenario.commitWrite(SITE_A, scenario.createTransaction(scenario.createKey(REMOTE_SHARD)));
 
-        scenario.sendUntilFault(SITE_A, scenario.createTransaction(checks), "participant.afterVoteAppended", _ -> {});
-        long markNanos = scenario.scheduler.getNanos();
-        scenario.cluster.faultPoints.armFault((_, name, _) -> name.equals("participant.afterVoteCommitted"), _ -> {});
-        scenario.waitUntil("the vote commits", () -> !scenario.cluster.faultPoints.isArmed());
+        var markNanos = new AtomicLong(); var commitNanos = new AtomicLong();
+scenario.sendUntilFault(SITE_A, scenario.createTransaction(checks), "participant.afterVoteAppended", _ -> markNanos.set(scenario.scheduler.getNanos()));
+scenario.cluster.faultPoints.armFault((_, name, _) -> name.equals("participant.afterVoteCommitted"), _ -> commitNanos.set(scenario.scheduler.getNanos()));
+scenario.waitUntil("the vote commits", () -> commitNanos.get() > 0);
 
-        assertThat(scenario.scheduler.getNanos() - markNanos).isBetween(roundTripMillis * MILLISECOND, (roundTripMillis + 5) * MILLISECOND);
+assertThat(commitNanos.get() - markNanos.get()).isBetween(roundTripMillis * MILLISECOND, (roundTripMillis + 5) * MILLISECOND);
     }
 }
