@@ -56,8 +56,8 @@ The p99 limits the period: over 1% of the purchases need two attempts.
 
 ## Tails without a fault
 
-Six of the 13 phases with one node per site missed 99.7%, and a seventh had 99.70%. The leader's six loops were 80% busy. In four of the seven, the log thread used 30 to 70% of its usual CPU, holds
-lasted 70 to 144 ms, and the third site completed quorums. That fits slow syncs on the disk that all nodes share; sync times were not recorded. In the worst two, the other threads, mostly the collector, took twice their usual time.
+Eight of the 13 phases with one node per site missed 99.9%, at any period. The leader's six loops were 80% busy. In four of the eight, the log thread used 30 to 70% of its usual CPU, holds
+lasted 70 to 144 ms, and the third site completed quorums. That fits slow syncs on the disk that all nodes share; sync times were not recorded. In the worst two, the other threads, mostly the collector, took 1.5 to 2 times their usual time.
 f33c1e6 was not traced, so this does not show why it was affected less.
 
 ## With the leader site lost
@@ -76,6 +76,31 @@ An item is then over 83% busy. `HotItemLoad` with simulated periods of 6 and 12 
 
 A retry that is slightly early leaves the item idle for a whole hold, so the variance of holds matters more than their mean. With four nodes per site, periods of 4 and 8 ms gave 97.1 instead of 96.1, and on real processes
 5 and 8 ms gave 89% instead of 83%. So the periods are halved while over 15 to 30% of the hot votes have a backlog.
+
+### On real processes
+
+**The target of 97% is missed at high rates.**
+
+| run | on time: all | hot |
+| --- | --- | --- |
+| af6b46f4, four nodes per site, 100,000/s, periods of 5 and 8 ms. The hold was 84.9 ms | 99.78 | 89.0 |
+| af6b46f4, one node per site, 140,000/s. The new leader was saturated | 82 to 88 | 48 to 59 |
+| `scripts/benchmark-events`, 12,000/s on an overloaded host: 24c897ca | 98.8 | 69.6 |
+| The same, at the same time, with this design but without the two changes below | 96.5 | 67.7 |
+| One loop per site on four reserved cores, 10,000/s; 18 to 30 s and 33 to 45 s after the loss | 99.89, 99.90 | 94.6, 95.2 |
+| The same, at the same time, **with log arrays of constant size** | 99.92, 99.95 | 95.7, 97.4 |
+
+In both runs on the overloaded host, collector pauses took 4 to 6% of each survivor's time, and every pause lengthens a hold. Each spill trimmed a log's array, which then grew again in five steps.
+While a peer is suspected, a log now spills at half of its share of memory. In the last two rows, the threads outside the data path fell from 12.8 and 11.7 µs to 7.5 and 6.2.
+
+The admission budget allowed fewer writes per iteration than a period of 8 ms brings at 23,000/s per loop, so a third of a leader's iterations were extra ones. It now grows by the period while nothing is queued. That gain is not measured.
+
+## A slow leader disk
+
+The second follower gets priority frames while it completes quorums; `PriorityPathTest` checks that a hot vote then commits within 65 ms. Two runs with syncs 300 ms slower, at 20,000/s on a busy host,
+had 98.0 and 93.6% on time. They had only 95.9 and 85.0% before the fault, so they do not test the target. In a trace of the second, writes waited for the leader's CPU and never for a checkpoint.
+
+At 3,000/s without a fault, the medians were 43.9, 44.2 and 64.3 ms.
 
 ## What failed
 

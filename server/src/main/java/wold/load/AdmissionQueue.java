@@ -77,6 +77,7 @@ public final class AdmissionQueue {
     private final SlidingSum historyNanos = new SlidingSum(HISTORY_INTERVAL_COUNT);
     private long budgetNanos = MAX_BUDGET_NANOS;
     private long previousLagNanos;
+    private long extensionNanos;
     private long spentNanos;
     private long queuedCostNanos;
     private long burstCreditNanos = MIN_BURST_CREDIT_NANOS;
@@ -156,6 +157,14 @@ public final class AdmissionQueue {
             }
         }
         spentNanos = 0;
+        if (!writes.isEmpty()) {
+            extensionNanos = 0;
+        }
+    }
+
+    /** The loop is about to let writes accumulate for {@code periodNanos}. The budget has room for those until a backlog forms. */
+    public void extendBudget(long periodNanos) {
+        extensionNanos = writes.isEmpty() ? periodNanos : 0;
     }
 
     /** Returns whether writes wait only for the next iteration's budget, so that the loop must not sleep. */
@@ -232,7 +241,7 @@ public final class AdmissionQueue {
     }
 
     private boolean hasRoom() {
-        return spentNanos < budgetNanos && isWindowOpen();
+        return spentNanos < budgetNanos + extensionNanos && isWindowOpen();
     }
 
     private boolean isWindowOpen() {

@@ -578,13 +578,14 @@ public final class RaftGroup implements Replica {
         long appliedBytes = log.getByteCount(log.getBaseIndex(), appliedIndex);
         boolean isMemoryFull = loop.logBytes > loop.settings.maxLogBytes() && appliedBytes > logShareBytes;
         // While a member is away, the array must stay within its share. If it were trimmed and grew again after every
-// spill, the collector would copy the whole log every few seconds (journal/two-paths.md).
-boolean isMemberAway = loop.maxSuspicionNanos > 0;
-long keptBytes = isMemberAway ? Math.min(spanBytes / 2, logShareBytes / 8) : Math.min(spanBytes, logShareBytes / 2);
-long maxAppliedBytes = MAX_RETAINED_SPANS * (isMemberAway ? keptBytes : spanBytes);
-if (isMemoryFull || appliedBytes > maxAppliedBytes) {
-long spillIndex = log.findSpanStart(appliedIndex, keptBytes);
-if (!spilledLog.spillThrough(spillIndex, spanBytes) && isMemoryFull) {
+        // spill, the collector would copy the whole log every few seconds (journal/two-paths.md).
+        boolean isMemberAway = loop.maxSuspicionNanos > 0;
+        long keptBytes =
+                isMemberAway ? Math.min(spanBytes / 2, logShareBytes / 8) : Math.min(spanBytes, logShareBytes / 2);
+        long maxAppliedBytes = MAX_RETAINED_SPANS * (isMemberAway ? keptBytes : spanBytes);
+        if (isMemoryFull || appliedBytes > maxAppliedBytes) {
+            long spillIndex = log.findSpanStart(appliedIndex, keptBytes);
+            if (!spilledLog.spillThrough(spillIndex, spanBytes) && isMemoryFull) {
                 spilledLog.discardThrough(spillIndex);
             }
         }

@@ -32,6 +32,21 @@ class LoadControlTest {
     private final List<Integer> refusedIds = new ArrayList<>();
 
     @Test
+    void extendsTheBudgetByAPeriodUntilABacklogForms() {
+        long costNanos = AdmissionQueue.MAX_BUDGET_NANOS;
+        queue.extendBudget(costNanos);
+        assertThat(queue.admitWrite(costNanos)).isEqualTo(AdmissionQueue.Decision.START);
+        assertThat(queue.admitWrite(costNanos)).isEqualTo(AdmissionQueue.Decision.START);
+        assertThat(queue.admitWrite(costNanos)).isEqualTo(AdmissionQueue.Decision.WAIT);
+
+        queue.addWrite(costNanos, () -> queue.admitWrite(costNanos));
+        queue.addWrite(costNanos, () -> queue.admitWrite(costNanos));
+        queue.finishIteration();
+        queue.finishIteration();
+        assertThat(queue.getQueuedCount()).isOne();
+    }
+
+    @Test
     void spreadsShortBacklogOverIterationsInArrivalOrder() {
         for (int tick = 0; tick < 100; tick++) {
             submitWrite(-1, MAX_BUDGET_NANOS);

@@ -1,5 +1,4 @@
 package wold.simulation.load;
-import java.util.concurrent.atomic.AtomicLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.REMOTE_SHARD;
@@ -8,6 +7,7 @@ import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.history.Condition;
@@ -17,7 +17,8 @@ import wold.simulation.Scenario;
 /** Times are virtual. The followers' round trips are 40 and 60 ms. */
 class PriorityPathTest {
     private final Scenario scenario = new Scenario();
-    private final List<Mutation> checks = List.of(Mutation.createCheck(scenario.createKey(REMOTE_SHARD), new Condition.Absent()));
+    private final List<Mutation> checks =
+            List.of(Mutation.createCheck(scenario.createKey(REMOTE_SHARD), new Condition.Absent()));
 
     @ParameterizedTest
     @CsvSource({"8, 0, 40", "18, 0, 40", "18, 100, 60"})
@@ -30,11 +31,19 @@ class PriorityPathTest {
         scenario.getLeader(REMOTE_SHARD).extraDiskLatencyNanos = leaderSyncMillis * MILLISECOND;
         scenario.commitWrite(SITE_A, scenario.createTransaction(scenario.createKey(REMOTE_SHARD)));
 
-        var markNanos = new AtomicLong(); var commitNanos = new AtomicLong();
-scenario.sendUntilFault(SITE_A, scenario.createTransaction(checks), "participant.afterVoteAppended", _ -> markNanos.set(scenario.scheduler.getNanos()));
-scenario.cluster.faultPoints.armFault((_, name, _) -> name.equals("participant.afterVoteCommitted"), _ -> commitNanos.set(scenario.scheduler.getNanos()));
-scenario.waitUntil("the vote commits", () -> commitNanos.get() > 0);
+        var markNanos = new AtomicLong();
+        var commitNanos = new AtomicLong();
+        scenario.sendUntilFault(
+                SITE_A,
+                scenario.createTransaction(checks),
+                "participant.afterVoteAppended",
+                _ -> markNanos.set(scenario.scheduler.getNanos()));
+        scenario.cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals("participant.afterVoteCommitted"),
+                _ -> commitNanos.set(scenario.scheduler.getNanos()));
+        scenario.waitUntil("the vote commits", () -> commitNanos.get() > 0);
 
-assertThat(commitNanos.get() - markNanos.get()).isBetween(roundTripMillis * MILLISECOND, (roundTripMillis + 5) * MILLISECOND);
+        assertThat(commitNanos.get() - markNanos.get())
+                .isBetween(roundTripMillis * MILLISECOND, (roundTripMillis + 5) * MILLISECOND);
     }
 }
