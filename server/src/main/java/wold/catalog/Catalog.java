@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
+import wold.metadata.Streams;
 import wold.metadata.TablePublication;
 import wold.metadata.TableUpdate;
 
@@ -46,6 +48,10 @@ public interface Catalog {
 
     DeletedTables getDeletedTables();
 
+    Streams getStreams();
+
+    void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback);
+
     /** Returns the tables in name order. */
     Collection<TableDefinition> getTables();
 
@@ -62,11 +68,15 @@ public interface Catalog {
 
     /** Creates the table under a new id, ignoring {@code definition.id()}. */
     default void createTable(TableDefinition definition, Consumer<MapStatus> callback) {
-        createTable(definition, _ -> {}, callback);
+        createTable(definition, null, _ -> {}, callback);
     }
 
     /** {@code onCreated} gets the new table before {@code callback} gets OK. */
-    void createTable(TableDefinition definition, Consumer<TableDefinition> onCreated, Consumer<MapStatus> callback);
+    void createTable(
+            TableDefinition definition,
+            @Nullable StreamView streamView,
+            Consumer<TableDefinition> onCreated,
+            Consumer<MapStatus> callback);
 
     /** {@code onUpdated} gets the table as of this update, which the cache may have passed, before {@code callback} gets OK. */
     void updateTable(

@@ -5,6 +5,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.item.RestorePoint;
+import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.State;
 import wold.metadata.AccessKey;
@@ -26,7 +27,7 @@ public record CatalogChanges(
     /** Another site's cluster time can lead this node's by the delay between them, and so can the stamp of an earlier request. */
     static final long ACTIVATION_LEAD_MILLIS = 50;
 
-    public Outcome createTable(ClusterMap map, TableDefinition definition) {
+    public Outcome createTable(ClusterMap map, TableDefinition definition, @Nullable StreamView streamView) {
         if (map.tables().containsKey(definition.name())) {
             // Many clients create their tables at each start, and a delayed creation destroys nothing.
             return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
@@ -34,9 +35,12 @@ public record CatalogChanges(
         if (map.nextTableId() > KeyLayout.MAX_TABLE_ID) {
             return new Outcome(map, MapStatus.LIMIT_EXCEEDED);
         }
-        TableDefinition table =
-                stampActivation(map, definition.withState(map.nextTableId(), State.ACTIVE), RestorePoint.NONE);
-        return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(table));
+        TableDefinition table = stampActivation(
+                map,
+                definition.withState(map.nextTableId(), streamView == null ? State.ACTIVE : State.CREATING),
+                RestorePoint.NONE);
+        return Outcome.acceptIfSmallerThan(
+                MAX_MAP_BYTES, map, streamView == null ? map.withTable(table) : addStream(map, table, streamView));
     }
 
     public Outcome updateTable(ClusterMap map, String name, UUID tableId, TableUpdate update) {
@@ -47,6 +51,14 @@ public record CatalogChanges(
         TableDefinition changed = update.applyTo(table);
         if (!changed.equals(table)) {
             changed = changed.withHistory(table.history().withNextSettingsVersion());
+        }
+        if (update instanceof TableUpdate.StreamChange(StreamView view, var _)) {
+            if (!StreamChanges.canChangeStream(map, table.id(), view != null)) {
+                return new Outcome(map, MapStatus.ALREADY_EXISTS);
+            }
+            return view == null
+                    ? Outcome.accept(StreamChanges.markDisabling(map.withTable(changed), table.id()))
+                    : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, addStream(map, changed, view));
         }
         // A full map must still allow clearing the protection, and removing tags.
         return (table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null)
@@ -64,7 +76,8 @@ public record CatalogChanges(
         if (table.state() == State.UNDELETING) {
             return map.withTable(table.withState(table.id(), State.ACTIVE));
         }
-        ClusterMap changed = map.withoutTable(table.name())
+        ClusterMap changed = StreamChanges.markDisabling(map, table.id())
+                .withoutTable(table.name())
                 .withTableDeletions(map.tableDeletions().withDeletion(table));
         return table.state() == State.PURGING
                 ? changed
@@ -154,6 +167,11 @@ public record CatalogChanges(
                     .withTable(stampActivation(map, publication.applyTo(table), restorePoint));
         }
         return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
+    }
+
+    private ClusterMap addStream(ClusterMap map, TableDefinition table, StreamView view) {
+        return StreamChanges.addStream(
+                map.withTable(table), table, view, context.loop().clock().getWallMillis());
     }
 
     private TableDefinition stampActivation(ClusterMap map, TableDefinition table, RestorePoint restorePoint) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableHistory;
 import wold.metadata.AccessKey;
@@ -20,6 +21,7 @@ import wold.metadata.MapResult;
 import wold.metadata.MapStatus;
 import wold.metadata.MetadataClient;
 import wold.metadata.Requester;
+import wold.metadata.Streams;
 import wold.metadata.TablePublication;
 import wold.metadata.TableUpdate;
 import wold.transaction.client.Database;
@@ -150,8 +152,23 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public void createTable(
-            TableDefinition definition, Consumer<TableDefinition> onCreated, Consumer<MapStatus> callback) {
-        activateTables(new MapCommand.CreateTable(definition), result -> reportResult(result, onCreated, callback));
+            TableDefinition definition,
+            @Nullable StreamView streamView,
+            Consumer<TableDefinition> onCreated,
+            Consumer<MapStatus> callback) {
+        activateTables(
+                new MapCommand.CreateTable(definition, streamView),
+                result -> reportResult(result, streamView != null, onCreated, callback));
+    }
+
+    @Override
+    public Streams getStreams() {
+        return cache.getMap().streams();
+    }
+
+    @Override
+    public void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback) {
+        sendCommand(new MapCommand.SetStreamRetention(retentionSeconds), callback);
     }
 
     @Override
@@ -163,14 +180,18 @@ public final class MapCatalog implements Catalog {
         metadata.sendCommand(
                 requester,
                 new MapCommand.UpdateTable(table.name(), table.computeUuid(), update),
-                result -> reportResult(result, onUpdated, callback));
+                result -> reportResult(result, update instanceof TableUpdate.StreamChange, onUpdated, callback));
     }
 
     @Override
     public void deleteTable(TableDefinition table, Consumer<MapStatus> callback) {
         sendCommand(
                 new MapCommand.DeleteTable(table.name(), table.computeUuid()),
-                status -> finishTransition(status, table, callback));
+                status -> finishTransition(status, table, finalStatus -> {
+                    callback.accept(finalStatus);
+                    // The deletion has started to disable the table's stream, if any.
+                    finishTransition(finalStatus, table, _ -> {});
+                }));
     }
 
     @Override
@@ -212,12 +233,15 @@ public final class MapCatalog implements Catalog {
         metadata.sendCommand(requester, command, result -> callback.accept(result.status()));
     }
 
-    private static void reportResult(
-            MapResult result, Consumer<TableDefinition> onTable, Consumer<MapStatus> callback) {
-        if (result.table() != null) {
-            onTable.accept(result.table());
-        }
-        callback.accept(result.status());
+    private void reportResult(
+            MapResult result, boolean changesStream, Consumer<TableDefinition> onTable, Consumer<MapStatus> callback) {
+        TableDefinition table = result.table();
+        finishTransition(result.status(), changesStream ? table : null, status -> {
+            if (status == MapStatus.OK && table != null) {
+                onTable.accept(table.withState(table.id(), TableDefinition.State.ACTIVE));
+            }
+            callback.accept(status);
+        });
     }
 
     /** {@code table} is null if another node has finished the transition. */

@@ -1,8 +1,10 @@
 package wold.catalog;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.metadata.ClusterMap;
 import wold.metadata.ControlContext;
@@ -49,9 +51,18 @@ public final class TableMaintenance {
                     current -> Outcome.accept(current.withDeletedTables(timer.applyStep(current.deletedTables()))),
                     _ -> isUpdating = false);
         }
+        if (!isUpdating
+                && !map.streams().entries().isEmpty()
+                && !removeExpiredStreams(map).streams().equals(map.streams())) {
+            isUpdating = true;
+            writer.updateMap(current -> Outcome.accept(removeExpiredStreams(current)), _ -> isUpdating = false);
+        }
         if (!isResuming) {
-            map.tables().values().stream()
-                    .filter(table -> !table.isActive())
+            Stream.concat(
+                            map.tables().values().stream().filter(table -> !table.isActive()),
+                            map.streams().entries().stream()
+                                    .filter(StreamDefinition::isChanging)
+                                    .map(StreamDefinition::table))
                     .findFirst()
                     .ifPresent(this::resumeTransition);
         }
@@ -61,6 +72,10 @@ public final class TableMaintenance {
                     .findFirst()
                     .ifPresent(entry -> purgeTable(entry.table()));
         }
+    }
+
+    private ClusterMap removeExpiredStreams(ClusterMap map) {
+        return map.withStreams(map.streams().withoutExpired(transitions.getTimestamp()));
     }
 
     /** Waits first, because the node that started the transition normally finishes it. */

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.State;
 import wold.metadata.ClusterMap;
@@ -15,7 +16,7 @@ import wold.metadata.MetadataClient;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Result;
 
-/** Finishes a deletion, undeletion or purge that the cluster map has started: on every shard, and then in the map. */
+/** Finishes a deletion, undeletion, purge or change of a stream that the cluster map has started: on every shard, and then in the map. */
 public final class TableTransitions {
     private final ControlContext context;
     private final Database database;
@@ -38,6 +39,10 @@ public final class TableTransitions {
                 });
     }
 
+    long getTimestamp() {
+        return database.getStreams().getTimestamp();
+    }
+
     private void runTransition(int tableId, Consumer<MapStatus> callback) {
         ClusterMap map = context.getMap();
         TableDefinition table = map.tables().values().stream()
@@ -45,7 +50,20 @@ public final class TableTransitions {
                 .findFirst()
                 .orElse(null);
         BiConsumer<Integer, Consumer<Result>> drop = (shard, onResult) -> database.dropTable(tableId, shard, onResult);
-        if (table != null) {
+        StreamDefinition stream = map.streams()
+                .findLatestStream(tableId)
+                .filter(StreamDefinition::isChanging)
+                .orElse(null);
+        if (stream != null) {
+            new StreamTransition(context, database.getStreams(), metadata, stream, status -> {
+                        if (status == MapStatus.OK) {
+                            runTransition(tableId, callback);
+                        } else {
+                            callback.accept(status);
+                        }
+                    })
+                    .startRounds();
+        } else if (table != null) {
             broadcastRequest(
                     table.state() == State.PURGING
                             ? drop

@@ -197,7 +197,9 @@ public record TableDefinition(
         /** The shards reject the table, and discard its rows. */
         PURGING,
         /** The shards accept the table again. */
-        UNDELETING
+        UNDELETING,
+        /** The shards open the stream of a new table. */
+        CREATING
     }
 
     /** The name and type of a key attribute. */

@@ -27,7 +27,8 @@ public record ClusterMap(
         SortedMap<String, AccessKey> accessKeys,
         DeletedTables deletedTables,
         ExecutedCalls executedCalls,
-        TableDeletions tableDeletions) {
+        TableDeletions tableDeletions,
+        Streams streams) {
 
     public static ClusterMap createBootstrap(Topology topology, AccessKey initialKey) {
         byte[] description = topology.getNodes().stream()
@@ -47,7 +48,8 @@ public record ClusterMap(
                         Collections.emptySortedMap(),
                         DeletedTables.NONE,
                         ExecutedCalls.NONE,
-                        TableDeletions.NONE)
+                        TableDeletions.NONE,
+                        Streams.NONE)
                 .withAccessKey(initialKey);
     }
 
@@ -61,7 +63,8 @@ public record ClusterMap(
                 accessKeys,
                 deletedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                streams);
     }
 
     public ClusterMap withMinNextTableId(int minId) {
@@ -74,7 +77,8 @@ public record ClusterMap(
                 accessKeys,
                 deletedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                streams);
     }
 
     public ClusterMap withTopology(Topology newTopology) {
@@ -87,7 +91,8 @@ public record ClusterMap(
                 accessKeys,
                 deletedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                streams);
     }
 
     public ClusterMap withTable(TableDefinition table) {
@@ -101,7 +106,8 @@ public record ClusterMap(
                 accessKeys,
                 deletedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                streams);
     }
 
     public ClusterMap withoutTable(String name) {
@@ -114,7 +120,8 @@ public record ClusterMap(
                 accessKeys,
                 deletedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                streams);
     }
 
     public ClusterMap withAccessKey(AccessKey key) {
@@ -127,7 +134,8 @@ public record ClusterMap(
                 copyWith(accessKeys, key.id(), key),
                 deletedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                streams);
     }
 
     public ClusterMap withoutAccessKey(String id) {
@@ -140,12 +148,22 @@ public record ClusterMap(
                 copyWithout(accessKeys, id),
                 deletedTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                streams);
     }
 
     ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
         return new ClusterMap(
-                clusterId, version, topology, nextTableId, tables, accessKeys, deletedTables, newCalls, tableDeletions);
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                deletedTables,
+                newCalls,
+                tableDeletions,
+                streams);
     }
 
     public ClusterMap withTableDeletions(TableDeletions newDeletions) {
@@ -158,7 +176,8 @@ public record ClusterMap(
                 accessKeys,
                 deletedTables,
                 executedCalls,
-                newDeletions);
+                newDeletions,
+                streams);
     }
 
     public ClusterMap withDeletedTables(DeletedTables newTables) {
@@ -171,7 +190,22 @@ public record ClusterMap(
                 accessKeys,
                 newTables,
                 executedCalls,
-                tableDeletions);
+                tableDeletions,
+                streams);
+    }
+
+    public ClusterMap withStreams(Streams newStreams) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                deletedTables,
+                executedCalls,
+                tableDeletions,
+                newStreams);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

@@ -46,6 +46,7 @@ public final class ClusterMapCodec {
     private static final int DELETING_FLAG = 16;
     private static final int UNDELETING_FLAG = 32;
     private static final int OPTIONS_FLAG = 64;
+    private static final int CREATING_FLAG = 128;
 
     // The flags of an access key. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
     private static final int DATA_RIGHTS_FLAG = 1;
@@ -87,7 +88,8 @@ public final class ClusterMapCodec {
                 encodeCatalog(map),
                 encodeDeletedTables(map),
                 encodeSection(map.executedCalls()::writeTo),
-                encodeSection(map.tableDeletions()::writeTo)));
+                encodeSection(map.tableDeletions()::writeTo),
+                encodeSection(map.streams()::writeTo)));
     }
 
     /** Returns the encoded size of all sections but that of the replicas, and without the executed calls and table deletions. */
@@ -128,7 +130,8 @@ public final class ClusterMapCodec {
                 indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id),
                 readDeletedTables(reader, formatVersion),
                 formatVersion < 3 ? ExecutedCalls.NONE : ExecutedCalls.readFrom(reader, formatVersion),
-                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader, formatVersion));
+                formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader, formatVersion),
+                formatVersion < 4 ? Streams.NONE : Streams.readFrom(reader));
     }
 
     private static DeletedTables readDeletedTables(ByteReader reader, int formatVersion) {
@@ -304,6 +307,7 @@ public final class ClusterMapCodec {
                     case DELETING -> DELETING_FLAG;
                     case PURGING -> PURGING_FLAG;
                     case UNDELETING -> UNDELETING_FLAG;
+                    case CREATING -> CREATING_FLAG;
                 }
                 | (history.restored() ? RESTORED_FLAG : 0)
                 | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
@@ -372,7 +376,8 @@ public final class ClusterMapCodec {
                 creationMillis,
                 deletionProtected,
                 timeToLiveAttribute,
-                switch (flags & (DELETING_FLAG | PURGING_FLAG | UNDELETING_FLAG)) {
+                switch (flags & (DELETING_FLAG | PURGING_FLAG | UNDELETING_FLAG | CREATING_FLAG)) {
+                    case CREATING_FLAG -> TableDefinition.State.CREATING;
                     case DELETING_FLAG -> TableDefinition.State.DELETING;
                     case PURGING_FLAG -> TableDefinition.State.PURGING;
                     case UNDELETING_FLAG -> TableDefinition.State.UNDELETING;

@@ -63,7 +63,7 @@ public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests)
         }
         TableDefinition table = map.tables().values().stream()
                 .filter(candidate -> candidate.id() == request.tableId()
-                        && candidate.isActive()
+                        && (candidate.isActive() || candidate.state() == TableDefinition.State.CREATING)
                         && candidate.history().settingsVersion() == request.settingsVersion())
                 .findFirst()
                 .orElse(null);

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import wold.item.StreamDefinition;
+import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.routing.Member;
 import wold.routing.Site;
@@ -13,7 +15,14 @@ public sealed interface MapCommand {
     /** Changes nothing, except that no other attempt of its call can. */
     record RecordCall() implements MapCommand {}
 
-    record CreateTable(TableDefinition definition) implements MapCommand {}
+    /** With a {@code streamView}, the table has a stream from its first write on. */
+    record CreateTable(TableDefinition definition, @Nullable StreamView streamView) implements MapCommand {}
+
+    /** Every shard has confirmed the stream's {@code state}. */
+    record CompleteStream(int streamId, StreamDefinition.State state, StreamDefinition.Bounds bounds)
+            implements MapCommand {}
+
+    record SetStreamRetention(int retentionSeconds) implements MapCommand {}
 
     record UpdateTable(String name, UUID tableId, TableUpdate update) implements MapCommand {}
 

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.ConflictMode;
+import wold.item.StreamDefinition;
+import wold.item.StreamView;
 import wold.item.TableDefinition;
 
 /** The encoding of a {@link MapRequest} and of a {@link MapResult}. Neither is stored. */
@@ -30,13 +32,16 @@ final class MapCommandCodec {
         REVOKE_ACCESS_KEY,
         ADD_NODE,
         REMOVE_NODE,
-        UPDATE_SITE
+        UPDATE_SITE,
+        COMPLETE_STREAM,
+        SET_STREAM_RETENTION
     }
 
     private enum UpdateType {
         SETTINGS,
         TIME_TO_LIVE,
-        TAGS
+        TAGS,
+        STREAM
     }
 
     private MapCommandCodec() {}
@@ -89,6 +94,16 @@ final class MapCommandCodec {
             case MapCommand.CreateTable create -> {
                 writeEnum(writer, CommandType.CREATE_TABLE);
                 ClusterMapCodec.writeTable(writer, create.definition());
+                writeNullable(writer, create.streamView(), MapCommandCodec::writeEnum);
+            }
+            case MapCommand.CompleteStream complete -> {
+                writeEnum(writer, CommandType.COMPLETE_STREAM);
+                writeEnum(writer.writeVarint(complete.streamId()), complete.state());
+                Streams.writeBounds(writer, complete.bounds());
+            }
+            case MapCommand.SetStreamRetention retention -> {
+                writeEnum(writer, CommandType.SET_STREAM_RETENTION);
+                writer.writeVarint(retention.retentionSeconds());
             }
             case MapCommand.UpdateTable update -> {
                 writeTarget(writer, CommandType.UPDATE_TABLE, update.name(), update.tableId());
@@ -141,7 +156,13 @@ final class MapCommandCodec {
     private static MapCommand readCommand(ByteReader reader) {
         return switch (reader.readEnum(CommandType.values())) {
             case RECORD_CALL -> new MapCommand.RecordCall();
-            case CREATE_TABLE -> new MapCommand.CreateTable(ClusterMapCodec.readTable(reader));
+            case CREATE_TABLE -> new MapCommand.CreateTable(ClusterMapCodec.readTable(reader), readView(reader));
+            case COMPLETE_STREAM ->
+                new MapCommand.CompleteStream(
+                        reader.readVarint(),
+                        reader.readEnum(StreamDefinition.State.values()),
+                        Streams.readBounds(reader));
+            case SET_STREAM_RETENTION -> new MapCommand.SetStreamRetention(reader.readVarint());
             case UPDATE_TABLE -> new MapCommand.UpdateTable(readString(reader), readUuid(reader), readUpdate(reader));
             case DELETE_TABLE -> new MapCommand.DeleteTable(readString(reader), readUuid(reader));
             case UNDELETE_TABLE -> new MapCommand.UndeleteTable(readString(reader), readUuid(reader));
@@ -179,6 +200,11 @@ final class MapCommandCodec {
                 writeEnum(writer, UpdateType.TIME_TO_LIVE);
                 writeString(writer.writeBoolean(timeToLive.enabled()), timeToLive.attributeName());
             }
+            case TableUpdate.StreamChange change -> {
+                writeEnum(writer, UpdateType.STREAM);
+                writeNullable(writer, change.view(), MapCommandCodec::writeEnum);
+                writeUpdate(writer, change.otherUpdate());
+            }
             case TableUpdate.Tags tags -> {
                 writeEnum(writer, UpdateType.TAGS);
                 ClusterMapCodec.writeTags(writer, tags.addedTags());
@@ -198,9 +224,14 @@ final class MapCommandCodec {
                         readNullable(reader, ByteReader::readInt),
                         readNullable(reader, ByteReader::readInt));
             case TIME_TO_LIVE -> new TableUpdate.TimeToLive(reader.readBoolean(), readString(reader));
+            case STREAM -> new TableUpdate.StreamChange(readView(reader), readUpdate(reader));
             case TAGS ->
                 new TableUpdate.Tags(ClusterMapCodec.readTags(reader), readList(reader, ClusterMapCodec::readString));
         };
+    }
+
+    private static @Nullable StreamView readView(ByteReader reader) {
+        return readNullable(reader, source -> source.readEnum(StreamView.values()));
     }
 
     private static void writePublication(ByteWriter writer, TablePublication publication) {

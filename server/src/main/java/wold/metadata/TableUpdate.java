@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.item.ConflictMode;
+import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableOptions;
 
@@ -40,6 +41,14 @@ public sealed interface TableUpdate {
                                     Objects.requireNonNullElse(
                                             warmWriteUnits,
                                             options.warmThroughput().writeUnits()))));
+        }
+    }
+
+    /** Enables a stream, or without a {@code view} disables it, together with {@code otherUpdate}. */
+    record StreamChange(@Nullable StreamView view, TableUpdate otherUpdate) implements TableUpdate {
+        @Override
+        public TableDefinition applyTo(TableDefinition table) {
+            return otherUpdate.applyTo(table);
         }
     }
 

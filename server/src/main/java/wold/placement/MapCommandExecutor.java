@@ -2,11 +2,13 @@ package wold.placement;
 
 import java.util.function.LongSupplier;
 import wold.catalog.CatalogChanges;
+import wold.catalog.StreamChanges;
 import wold.metadata.ClusterMap;
 import wold.metadata.ControlContext;
 import wold.metadata.MapChange.Outcome;
 import wold.metadata.MapCommand;
 import wold.metadata.MapRequest;
+import wold.metadata.Streams;
 
 /** Passes each {@link MapCommand} to its rule. */
 record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis) {
@@ -14,7 +16,11 @@ record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis) {
         var catalog = new CatalogChanges(context, request.requester(), clusterMillis.getAsLong());
         return switch (request.command()) {
             case MapCommand.RecordCall _ -> Outcome.accept(map);
-            case MapCommand.CreateTable create -> catalog.createTable(map, create.definition());
+            case MapCommand.CreateTable create -> catalog.createTable(map, create.definition(), create.streamView());
+            case MapCommand.CompleteStream complete -> Outcome.accept(StreamChanges.completeTransition(map, complete));
+            case MapCommand.SetStreamRetention retention ->
+                Outcome.accept(map.withStreams(
+                        new Streams(retention.retentionSeconds(), map.streams().entries())));
             case MapCommand.UpdateTable update ->
                 catalog.updateTable(map, update.name(), update.tableId(), update.update());
             case MapCommand.DeleteTable delete -> catalog.markDeleting(map, delete.name(), delete.tableId());

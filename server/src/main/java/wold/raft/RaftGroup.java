@@ -176,6 +176,12 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
+    public boolean requestApply() {
+        applier.queueCommittedEntries();
+        return getAppliedIndex() < getCommitIndex();
+    }
+
+    @Override
     public long requestConfirmation() {
         return getServingLeader().requestConfirmation();
     }

@@ -23,6 +23,11 @@ public interface Replica {
     /** Returns the highest index known to be committed. Entries are applied in batches, some time after that. */
     long getCommitIndex();
 
+    /** Applies the committed entries soon, and not in the next periodic batch. Returns whether there are any. */
+    default boolean requestApply() {
+        return false;
+    }
+
     /**
      * Asks for one {@link StateMachine#onProgress} call when the commit index advances to {@code index} or beyond. Any
      * such call clears every request. A leader gets the calls without asking.

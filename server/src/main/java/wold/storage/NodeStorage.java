@@ -14,6 +14,7 @@ import wold.storage.cache.KeyFilterStore;
 import wold.storage.checkpoint.Checkpointer;
 import wold.storage.checkpoint.InstallCommitter;
 import wold.storage.checkpoint.RecoveredDisk;
+import wold.storage.engine.SeriesFiles;
 import wold.storage.environment.DiskMonitor;
 import wold.storage.environment.Keyring;
 import wold.storage.environment.StallDetectingDisk;
@@ -104,6 +105,10 @@ public final class NodeStorage implements AutoCloseable {
         return context.getCipher();
     }
 
+    public SeriesFiles getSeries() {
+        return disk.engine().getSeries();
+    }
+
     public KeyRotation getKeyRotation() {
         return keyRotation;
     }
@@ -191,7 +196,8 @@ public final class NodeStorage implements AutoCloseable {
                 pool.getUsedBytes(),
                 context.monitor().getFreeBytes(),
                 stallDetector.getStallNanos(),
-                context.keyring().getState().purgeWallMillis());
+                context.keyring().getState().purgeWallMillis(),
+                getSeries().getFileBytes());
     }
 
     /** Called after the loops have stopped. Writes nothing, so the next start is the same as after a crash. */

@@ -8,12 +8,12 @@ import wold.runtime.LoopStorage;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
 import wold.storage.checkpoint.InstallCommitter;
-import wold.storage.engine.SortedFileWriter;
+import wold.storage.engine.SnapshotFileWriter;
 import wold.storage.environment.TaskBarrier;
 import wold.storage.format.EngineLayout;
 import wold.storage.format.Envelope;
 
-/** Writes a snapshot's chunks into one sorted file, under a store version that is not live yet. */
+/** Writes a snapshot's chunks into sorted files, under a store version that is not live yet. */
 final class SnapshotInstall implements ShardStore.SnapshotWriter {
 
     private final LoopRows rows;
@@ -24,7 +24,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private final long replacedBytes;
 
     /** Only the maintenance executor uses it. */
-    private final SortedFileWriter writer;
+    private final SnapshotFileWriter writer;
 
     /** The key and the received part of the value of the next row, or empty. Only the maintenance executor uses it. */
     private ByteWriter row = new ByteWriter(256);
@@ -50,7 +50,8 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         this.shard = shard;
         this.storeVersion = storeVersion;
         this.replacedBytes = replacedBytes;
-        this.writer = rows.engine.createWriter(true);
+        this.writer = new SnapshotFileWriter(
+                rows.engine.getDirectory(), rows.context.settings().maxSegmentBytes());
     }
 
     /** Throws {@link DecodingException}, and changes nothing, if the chunk fails its checksum. */
@@ -92,8 +93,9 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         LongArrayList hashes = new LongArrayList();
         try {
             while ((row.getLength() > 0 || body.hasRemaining()) && readRow(body)) {
-                writer.addRow(row.getArray(), 0, keyLength, valueLength);
-                hashes.addLong(rows.filter.getHasher().hashEngineKey(row.getArray(), 0, keyLength));
+                if (!writer.addRow(row.getArray(), keyLength, valueLength)) {
+                    hashes.addLong(rows.filter.getHasher().hashEngineKey(row.getArray(), 0, keyLength));
+                }
                 row.truncate(0);
             }
         } finally {
@@ -155,14 +157,14 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
                 .submitTask(
                         rows.context.environment().maintenanceExecutor(),
                         () -> committer.commitInstall(
-                                new InstallCommitter.Install(shard, storeVersion, writer.finishFile(), onDurable)));
+                                new InstallCommitter.Install(shard, storeVersion, writer.finishFiles(), onDurable)));
     }
 
     @Override
     public void abort() {
         if (!isCommitted && !isAborted) {
             isAborted = true;
-            rows.context.environment().maintenanceExecutor().execute(writer::discardFile);
+            rows.context.environment().maintenanceExecutor().execute(writer::discardFiles);
         }
     }
 }

@@ -19,4 +19,5 @@ public record StorageStatistics(
         long writeBufferBytes,
         long freeDiskBytes,
         long stallNanos,
-        long purgeWallMillis) {}
+        long purgeWallMillis,
+        long streamFileBytes) {}

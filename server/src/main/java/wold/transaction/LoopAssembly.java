@@ -48,6 +48,8 @@ import wold.transaction.read.ReadMemoryQueue;
 import wold.transaction.read.ShardReader;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.TailTokens;
+import wold.transaction.stream.StreamHost;
+import wold.transaction.stream.StreamRouter;
 import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
 import wold.transaction.support.TransactionSettings;
@@ -78,6 +80,7 @@ final class LoopAssembly {
     final LongSupplier clusterTime;
     final RequestRouter requests;
     final SnapshotHost snapshots;
+    final StreamHost streams;
     final LeaderRoles roles;
     final MessagePrefetcher prefetcher;
     /** Its timeouts follow the measured round trip and the loop's lag. */
@@ -134,6 +137,12 @@ final class LoopAssembly {
         requests = new RequestRouter(context, router, timers, policy, watermarks, sender, settings, hooks, clusterTime);
         snapshots = new SnapshotHost(
                 context, router, timers, loadControl, admission, memory, settings, hooks, outbox, findReplica);
+        streams = new StreamHost(
+                timers,
+                outbox,
+                new StreamRouter(context, router, timers, clusterClock.getTimestampClock(), outbox),
+                loadControl.getBackgroundQueue(),
+                findReplica);
 
         var tokens = new TailTokens(timers, policy, admission, settings);
         var items = new TailItems(context, timers, markClock, admission, memory, conflictModes);

@@ -118,6 +118,11 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     }
 
     @Override
+    public boolean requestApply() {
+        return replica.requestApply();
+    }
+
+    @Override
     public int getLeaderId() {
         return replica.getLeaderId();
     }

@@ -8,11 +8,13 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import wold.catalog.Catalog;
 import wold.item.KeyLayout;
+import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
+import wold.metadata.Streams;
 import wold.metadata.TablePublication;
 import wold.metadata.TableUpdate;
 
@@ -127,7 +129,10 @@ final class InMemoryCatalog implements Catalog {
 
     @Override
     public void createTable(
-            TableDefinition definition, Consumer<TableDefinition> onEvaluated, Consumer<MapStatus> callback) {
+            TableDefinition definition,
+            StreamView streamView,
+            Consumer<TableDefinition> onEvaluated,
+            Consumer<MapStatus> callback) {
         boolean exists = storedTables.containsKey(definition.name());
         if (!exists) {
             storeTable(definition);
@@ -186,5 +191,15 @@ final class InMemoryCatalog implements Catalog {
             cachedTables = new TreeMap<>(storedTables);
         }
         callback.accept(status);
+    }
+
+    @Override
+    public Streams getStreams() {
+        return Streams.NONE;
+    }
+
+    @Override
+    public void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback) {
+        throw new UnsupportedOperationException();
     }
 }

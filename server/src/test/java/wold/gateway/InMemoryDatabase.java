@@ -22,6 +22,7 @@ import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
+import wold.transaction.changelog.StreamShards;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -213,5 +214,10 @@ public class InMemoryDatabase implements Database {
             units.add(WritePrograms.getWriteUnits(write.program(), oldItems.get(units.size()), items.get(write.key())));
         }
         return new Result.Committed(units);
+    }
+
+    @Override
+    public StreamShards getStreams() {
+        throw new UnsupportedOperationException();
     }
 }

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import wold.item.ConflictMode;
+import wold.item.StreamDefinition;
+import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.routing.Member;
 
@@ -28,7 +30,10 @@ class MapCommandCodecTest {
                 ConflictMode.PIPELINED);
         List<MapCommand> commands = List.of(
                 new MapCommand.RecordCall(),
-                new MapCommand.CreateTable(table),
+                new MapCommand.CreateTable(table, StreamView.KEYS_ONLY),
+                new MapCommand.SetStreamRetention(60),
+                new MapCommand.CompleteStream(
+                        7, StreamDefinition.State.DISABLING, new StreamDefinition.Bounds(1, 2, 3)),
                 new MapCommand.UpdateTable(
                         "orders", id, new TableUpdate.Settings(true, ConflictMode.PIPELINED, null, true, 3, 4)),
                 new MapCommand.UpdateTable("orders", id, new TableUpdate.TimeToLive(true, "t")),

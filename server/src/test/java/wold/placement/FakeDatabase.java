@@ -22,6 +22,7 @@ import wold.item.IndexSchema;
 import wold.metadata.MapCommandServer;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
+import wold.transaction.changelog.StreamShards;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -201,5 +202,10 @@ final class FakeDatabase implements Database {
             Result result = available ? execute.get() : new Result.Refused(Result.Cause.NO_MAJORITY);
             delay.execute(() -> callback.accept(result));
         });
+    }
+
+    @Override
+    public StreamShards getStreams() {
+        throw new UnsupportedOperationException();
     }
 }

@@ -29,6 +29,7 @@ import wold.simulation.workload.ConflictModeDriver;
 import wold.simulation.workload.HttpWorkload;
 import wold.simulation.workload.RandomWorkload;
 import wold.simulation.workload.SnapshotWorkload;
+import wold.simulation.workload.StreamWorkload;
 import wold.transaction.support.TransactionStatistics;
 
 /** One seed: a safety phase under random faults, then a liveness phase without them, then the audit. */
@@ -49,6 +50,7 @@ final class SeedRunner {
     private final RandomRanges randomRanges;
     private final Simulation simulation;
     private final SimulatedCluster cluster;
+    private final boolean hasStreams;
 
     private SeedRunner(Scheduler scheduler, long seed) {
         this.scheduler = scheduler;
@@ -60,6 +62,7 @@ final class SeedRunner {
         simulation = new Simulation(scheduler, settings, ranges);
         simulation.indexes = seed % 4 == 0 ? IndexModel.INDEXES : List.of();
         cluster = simulation.cluster;
+        hasStreams = seed % 5 < 2;
         if (seed % 3 == 0) {
             cluster.keyRotationMillis = 2000L << Math.floorMod(seed, 4);
         }
@@ -96,7 +99,10 @@ final class SeedRunner {
         var operator = new SimulatedOperator(cluster, simulation.inspector);
         var faults = new FaultDriver(cluster, plan, simulation.inspector, operator);
         var snapshots = new SnapshotWorkload(cluster, simulation.client, tables.getFirst());
-        List<HttpWorkload> httpWorkloads = HttpWorkload.drawWorkloads(cluster);
+        List<HttpWorkload> httpWorkloads = new ArrayList<>(HttpWorkload.drawWorkloads(cluster));
+        if (hasStreams) {
+            httpWorkloads.add(new StreamWorkload(cluster, tables));
+        }
         httpWorkloads.forEach(HttpWorkload::startClients);
         workload.startClients();
         snapshots.startClients();

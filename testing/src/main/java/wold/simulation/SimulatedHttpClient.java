@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,7 +82,7 @@ public final class SimulatedHttpClient {
 
     /** Signs with the wall clock of {@code loop}, as an SDK does once it has corrected its skew. */
     public byte[] encodeRequest(SimulatedLoop loop, Call call, int attemptNumber) {
-        String target = SignatureHeaders.TARGET_PREFIX + call.operation();
+        String target = SignatureHeaders.formatTarget(call.operation());
         String body = call.body().replace('\'', '"');
         byte[] content = body.getBytes(UTF_8);
         long wallMillis = loop.getNodeLoop().getContext().clock().getWallMillis();
@@ -175,13 +176,19 @@ public final class SimulatedHttpClient {
     /** Runs the simulation until all pages are read, and returns the items by partition key. */
     public Map<String, JsonNode> scanTable(String tableName) {
         var itemsByName = new TreeMap<String, JsonNode>();
+        scanItems(tableName).forEach(item -> itemsByName.put(item.at("/pk/S").asString(), item));
+        return itemsByName;
+    }
+
+    public List<JsonNode> scanItems(String tableName) {
+        List<JsonNode> items = new ArrayList<>();
         String startMember = "";
         do {
             JsonNode page = awaitSuccess("Scan", "{'TableName':'" + tableName + "'" + startMember + "}");
-            page.path("Items").forEach(item -> itemsByName.put(item.at("/pk/S").asString(), item));
+            page.path("Items").forEach(items::add);
             startMember = page.has("LastEvaluatedKey") ? ",'ExclusiveStartKey':" + page.get("LastEvaluatedKey") : "";
         } while (!startMember.isEmpty());
-        return itemsByName;
+        return items;
     }
 
     private void sendAttempt(Call call, int attemptNumber, Predicate<Reply> isRetryable, Consumer<Reply> callback) {

@@ -75,7 +75,7 @@ public final class Api {
     }
 
     private void addOperation(ApiOperation operation) {
-        operationsByTarget.put(AsciiString.of(SignatureHeaders.TARGET_PREFIX + operation.name()), operation);
+        operationsByTarget.put(AsciiString.of(SignatureHeaders.formatTarget(operation.name())), operation);
     }
 
     /** Executes the operation that {@code target} names, and responds exactly once, now or later. */

@@ -34,6 +34,8 @@ public enum ApiError {
     PARAMETER_MISMATCH(400, Namespace.DYNAMODB + "IdempotentParameterMismatchException", "Message"),
     DUPLICATE_REQUEST(400, Namespace.DYNAMODB + "DuplicateRequestException", "message"),
     LIMIT_EXCEEDED(400, Namespace.DYNAMODB + "LimitExceededException", "message"),
+    EXPIRED_ITERATOR(400, Namespace.DYNAMODB + "ExpiredIteratorException", "message"),
+    TRIMMED_DATA_ACCESS(400, Namespace.DYNAMODB + "TrimmedDataAccessException", "message"),
     THROTTLING(400, Namespace.DYNAMODB + "ThrottlingException", "message"),
     INTERNAL(500, Namespace.DYNAMODB + "InternalServerError", "message"),
     UNAVAILABLE(503, Namespace.DYNAMODB + "ServiceUnavailable", "message");

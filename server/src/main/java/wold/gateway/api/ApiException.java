@@ -8,7 +8,7 @@ public final class ApiException extends RuntimeException {
 
     private final ApiError error;
 
-    ApiException(ApiError error, String message) {
+    public ApiException(ApiError error, String message) {
         super(message, null, false, false);
         this.error = error;
     }

@@ -12,6 +12,11 @@ import wold.gateway.api.item.TransactWriteRequest;
 import wold.gateway.api.item.TransactionStatusRequests;
 import wold.gateway.api.item.WriteItemRequest;
 import wold.gateway.api.item.WriteKind;
+import wold.gateway.api.stream.DescribeStreamRequest;
+import wold.gateway.api.stream.GetRecordsRequest;
+import wold.gateway.api.stream.GetShardIteratorRequest;
+import wold.gateway.api.stream.ListStreamsRequest;
+import wold.gateway.api.stream.UpdateStreamRetentionRequest;
 import wold.gateway.api.table.ContinuousBackupsRequests;
 import wold.gateway.api.table.CreateTableRequest;
 import wold.gateway.api.table.DeletedTableRequests;
@@ -74,6 +79,10 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 new ApiOperation("BatchGetItem", Access.READ_ITEMS, BatchGetRequest::new),
                 new ApiOperation("Query", Access.READ_ITEMS, RangeRequest::prepareQuery),
                 new ApiOperation("Scan", Access.READ_ITEMS, RangeRequest::prepareScan),
+                new ApiOperation("GetRecords", Access.READ_ITEMS, GetRecordsRequest::new),
+                new ApiOperation("GetShardIterator", Access.READ_ITEMS, GetShardIteratorRequest::new),
+                new ApiOperation("DescribeStream", Access.READ_TABLES, DescribeStreamRequest::new),
+                new ApiOperation("ListStreams", Access.READ_TABLES, ListStreamsRequest::new),
                 new ApiOperation("DescribeTable", Access.READ_TABLES, TableRequests::prepareDescribe),
                 new ApiOperation("ListTables", Access.READ_TABLES, TableRequests::prepareList),
                 new ApiOperation("DescribeTimeToLive", Access.READ_TABLES, TimeToLiveRequests::prepareDescribe),
@@ -89,6 +98,7 @@ record ApiOperation(String name, Access access, Function<Call, Runnable> prepare
                 new ApiOperation("UndeleteTable", Access.ADMINISTER, DeletedTableRequests::prepareUndelete),
                 new ApiOperation("PurgeTable", Access.ADMINISTER, DeletedTableRequests::preparePurge),
                 new ApiOperation("UpdateTimeToLive", Access.ADMINISTER, TimeToLiveRequests::prepareUpdate),
+                new ApiOperation("UpdateStreamRetention", Access.ADMINISTER, UpdateStreamRetentionRequest::new),
                 new ApiOperation("PublishTables", Access.ADMINISTER, PublishTablesRequest::new),
                 new ApiOperation("ResetDateFloor", Access.ADMINISTER, ResetDateFloorRequest::new),
                 new ApiOperation("CreateAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareCreate),

@@ -135,6 +135,10 @@ public final class Tables {
         return name;
     }
 
+    public String getRegion() {
+        return scope.region();
+    }
+
     public String formatArn(String name) {
         return scope.formatTableArn(name);
     }
@@ -146,6 +150,10 @@ public final class Tables {
 
     public static String describeInactiveTable(TableDefinition table) {
         return "Table " + table.name() + " is being "
-                + (table.state() == TableDefinition.State.UNDELETING ? "undeleted" : "deleted");
+                + switch (table.state()) {
+                    case CREATING -> "created";
+                    case UNDELETING -> "undeleted";
+                    case ACTIVE, DELETING, PURGING -> "deleted";
+                };
     }
 }

@@ -185,6 +185,13 @@ public final class JsonReader {
         return Math.clamp(value, minimum, maximum);
     }
 
+    public double readEpochSeconds() {
+        if (scanner.peek() == '"') {
+            throw new MalformedJsonException("STRING_VALUE cannot be converted to Date");
+        }
+        return scanner.readDouble();
+    }
+
     /** Reads one attribute value, with the nesting limit of a top-level attribute. */
     public Value readAttributeValue() {
         resetWriter(SUBSTITUTION_LIMIT).beginContainer(ValueType.L);

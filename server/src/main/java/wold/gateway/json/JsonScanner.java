@@ -12,6 +12,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -133,6 +134,21 @@ final class JsonScanner {
             throw createError("expected an integer of at most " + MAX_INTEGER_DIGITS + " digits");
         }
         return negative ? -value : value;
+    }
+
+    double readDouble() {
+        peek();
+        int start = position;
+        while (position < limit
+                && position - start < 2 * MAX_INTEGER_DIGITS
+                && "0123456789+-.eE".indexOf(input[position]) >= 0) {
+            position++;
+        }
+        try {
+            return Double.parseDouble(new String(input, start, position - start, StandardCharsets.US_ASCII));
+        } catch (NumberFormatException _) {
+            throw createError("expected a number");
+        }
     }
 
     /**

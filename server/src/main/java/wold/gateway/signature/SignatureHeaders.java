@@ -4,6 +4,7 @@ import io.netty.util.AsciiString;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
+import java.util.Set;
 import wold.gateway.header.HeaderName;
 
 /** The names and fixed values of the headers of a signed request. */
@@ -13,6 +14,9 @@ public final class SignatureHeaders {
 
     /** What precedes the operation's name in {@link #TARGET}. */
     public static final String TARGET_PREFIX = "DynamoDB_20120810.";
+
+    private static final Set<String> STREAM_OPERATIONS =
+            Set.of("ListStreams", "DescribeStream", "GetShardIterator", "GetRecords");
 
     public static final String JSON_CONTENT_TYPE = "application/x-amz-json-1.0";
 
@@ -24,4 +28,9 @@ public final class SignatureHeaders {
     static final int DAY_CHARS = 8;
 
     private SignatureHeaders() {}
+
+    /** Returns the value of {@code x-amz-target} for {@code operation}. */
+    public static String formatTarget(String operation) {
+        return (STREAM_OPERATIONS.contains(operation) ? "DynamoDBStreams_20120810." : TARGET_PREFIX) + operation;
+    }
 }

@@ -222,6 +222,7 @@ public final class Metrics {
                 "last_purge_timestamp_seconds",
                 "When the last completed key rotation started",
                 storage.purgeWallMillis() / 1000.0);
+        addGauge("stream_file_bytes", "Size of the files of stream records", storage.streamFileBytes());
         addGauge("disk_free_bytes", "Free space of the data directory", storage.freeDiskBytes());
         addGauge(
                 "storage_refuses_writes",

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import wold.codec.ByteWriter;
+import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.ledger.RecordOrigin;
 import wold.metadata.AccessKey;
@@ -57,7 +58,8 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
             return raft.resetShard(
                     order,
                     Set.of(),
-                    Stream.concat(commands, streamTableStates(map))
+                    Stream.of(commands, streamTableStates(map), listStreamStates(map))
+                            .flatMap(part -> part)
                             .map(ShardReset::encodeCommand)
                             .toList());
         }
@@ -90,6 +92,19 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                 map.tables().values().stream()
                         .filter(TableDefinition::isActive)
                         .map(table -> new Command.SetTableHidden(table.id(), false, map.version())));
+    }
+
+    /** Likewise, the lost entries can have opened or closed a stream. */
+    private static Stream<Command> listStreamStates(ClusterMap map) {
+        return map.streams().entries().stream().map(stream -> {
+            boolean isClosed = stream.state() == StreamDefinition.State.DISABLED;
+            return new Command.SetStream(
+                    stream.id(),
+                    stream.table().id(),
+                    stream.view(),
+                    !isClosed,
+                    isClosed ? stream.bounds().endTimestamp() : TimestampClock.NO_TIMESTAMP);
+        });
     }
 
     private static boolean isMetadataOrder(ResetOrder order, ClusterMap map) {

@@ -17,6 +17,7 @@ public final class ShardBuffer {
 
     private final WriteBuffer writeBuffer;
     private final byte[] prefix;
+    private final boolean hasSeriesRows;
     private long[] references = new long[INITIAL_CAPACITY];
     /** Spares a sort the cache miss on each row. */
     private long[] firstWords = new long[INITIAL_CAPACITY];
@@ -38,13 +39,19 @@ public final class ShardBuffer {
     /** The result of the latest sort, which the next one extends. */
     private volatile SortedRun sortedRun = SortedRun.EMPTY;
 
-    ShardBuffer(WriteBuffer writeBuffer, byte[] prefix) {
+    ShardBuffer(WriteBuffer writeBuffer, byte[] prefix, boolean hasSeriesRows) {
+        this.hasSeriesRows = hasSeriesRows;
         this.writeBuffer = writeBuffer;
         this.prefix = prefix;
     }
 
     public byte[] getPrefix() {
         return prefix;
+    }
+
+    /** A shard has a separate buffer for its append-only rows. */
+    public boolean hasSeriesRows() {
+        return hasSeriesRows;
     }
 
     public long getAllocatedBytes() {

@@ -20,10 +20,11 @@ import wold.storage.engine.SortedFile;
 import wold.storage.engine.SortedFileWriter;
 import wold.storage.engine.StoreMetadata;
 
-/** Moves frozen write buffers into one new file for each partition, in steps that can be repeated after a full disk. */
+/** Moves frozen write buffers into one new file for each partition and one for the append-only rows, in steps that can be repeated after a full disk. */
 final class CheckpointWriter {
     private static final int STEP_BYTES = 256 << 10;
     private static final int PREFETCH_ROW_COUNT = 64;
+    private static final int SERIES_PARTITION_INDEX = Integer.MAX_VALUE;
 
     private final Engine engine;
     private final StoreMetadata.Checkpoint checkpoint;
@@ -51,9 +52,8 @@ final class CheckpointWriter {
                 .toList();
         this.pendingShards = buffers.stream()
                 .flatMap(buffer -> buffer.getShardBuffers().stream())
-                .sorted(Comparator.comparing(
-                        ShardBuffer::getPrefix,
-                        Comparator.comparingInt(engine::getPartitionIndex).thenComparing(Arrays::compareUnsigned)))
+                .sorted(Comparator.comparingInt(this::getPartitionIndex)
+                        .thenComparing(ShardBuffer::getPrefix, Arrays::compareUnsigned))
                 .collect(Collectors.toCollection(ArrayDeque::new));
         this.totalBytes =
                 pendingShards.stream().mapToLong(ShardBuffer::getAllocatedBytes).sum();
@@ -74,10 +74,12 @@ final class CheckpointWriter {
     boolean runStep() {
         if (runIndex == run.references().length) {
             ShardBuffer next = pendingShards.peek();
-            int nextPartitionIndex = next == null ? -1 : engine.getPartitionIndex(next.getPrefix());
+            int nextPartitionIndex = next == null ? -1 : getPartitionIndex(next);
             if (nextPartitionIndex != partitionIndex) {
                 Optional.ofNullable(writer.finishFile()).ifPresent(files::add);
-                writer = engine.createWriter(false);
+                writer = nextPartitionIndex == SERIES_PARTITION_INDEX
+                        ? SortedFileWriter.createSeriesWriter(engine.getDirectory())
+                        : engine.createWriter(false);
                 partitionIndex = nextPartitionIndex;
             }
             if (next == null) {
@@ -91,6 +93,10 @@ final class CheckpointWriter {
         }
         writeRows();
         return false;
+    }
+
+    private int getPartitionIndex(ShardBuffer buffer) {
+        return buffer.hasSeriesRows() ? SERIES_PARTITION_INDEX : engine.getPartitionIndex(buffer.getPrefix());
     }
 
     private void writeRows() {

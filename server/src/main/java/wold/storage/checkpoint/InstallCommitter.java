@@ -2,8 +2,6 @@ package wold.storage.checkpoint;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import wold.storage.engine.Engine;
 import wold.storage.engine.SortedFile;
 import wold.storage.engine.StoreMetadata;
@@ -19,8 +17,7 @@ public final class InstallCommitter {
     private long installCount;
 
     /** {@code onDurable} runs on the log executor. */
-    public record Install(
-            int shard, int storeVersion, @Nullable SortedFile file, Runnable onDurable) {}
+    public record Install(int shard, int storeVersion, List<SortedFile> files, Runnable onDurable) {}
 
     public InstallCommitter(StorageContext context, RecoveredDisk disk) {
         this.context = context;
@@ -55,7 +52,7 @@ public final class InstallCommitter {
         List<SortedFile> files = new ArrayList<>();
         for (Install install : group) {
             metadata = metadata.withInstall(install.shard(), install.storeVersion());
-            Optional.ofNullable(install.file()).ifPresent(files::add);
+            files.addAll(install.files());
         }
         context.faults().reachFaultPoint("storage.installWritten");
         engine.commitChanges(files, List.of(), metadata);

@@ -31,13 +31,14 @@ public final class Engine implements AutoCloseable {
     private final FileDirectory directory;
     private final EngineReader reader;
     private final List<Partition> partitions = new ArrayList<>();
+    private final SeriesFiles series;
     private final Compactor compactor;
     private long manifestNumber;
     private volatile StoreMetadata metadata;
 
     private Engine(StorageContext context, Manifest manifest) {
         Disk disk = context.environment().disk();
-        long lastFileNumber = Stream.of(Manifest.NAME_PREFIX, SortedFile.NAME_PREFIX)
+        long lastFileNumber = Stream.of(Manifest.NAME_PREFIX, SortedFile.NAME_PREFIX, SortedFile.SERIES_NAME_PREFIX)
                 .flatMap(prefix -> NumberedFiles.listNumbers(disk, prefix).stream())
                 .reduce(0L, Math::max);
         this.context = context;
@@ -47,20 +48,32 @@ public final class Engine implements AutoCloseable {
         this.metadata = manifest.metadata();
         try {
             for (List<Manifest.Entry> entries : manifest.partitions()) {
-                partitions.add(new Partition(
-                        directory,
-                        entries.stream()
-                                .map(entry -> new LiveFile(
-                                        SortedFile.openFile(directory, entry.descriptor()),
-                                        entry.deletedRanges(),
-                                        entry.deletedBytes()))
-                                .toList()));
+                partitions.add(openPartition(entries));
             }
+            series = new SeriesFiles(
+                    context,
+                    openPartition(manifest.seriesFiles()),
+                    reader,
+                    manifest.seriesExpiryTimestamp(),
+                    this::getMetadata,
+                    files -> commitManifest(copyFileLists(), files, metadata));
         } catch (StorageException e) {
             directory.closeFiles();
             throw e;
         }
         this.compactor = new Compactor(context, directory, reader, partitions, this::commitCompaction);
+        directory.cipher.addKeyHolder("stream records", directory::findOldestSeriesKeyVersion);
+    }
+
+    private Partition openPartition(List<Manifest.Entry> entries) {
+        return new Partition(
+                directory,
+                entries.stream()
+                        .map(entry -> new LiveFile(
+                                SortedFile.openFile(directory, entry.descriptor()),
+                                entry.deletedRanges(),
+                                entry.deletedBytes()))
+                        .toList());
     }
 
     /** Returns an empty store, which is on the disk after its first commit. */
@@ -70,7 +83,13 @@ public final class Engine implements AutoCloseable {
         FileFormat format = new FileFormat(settings.getPageBytes(), metadata.lineage(), true);
         return new Engine(
                 context,
-                new Manifest(0, format, metadata, Collections.nCopies(settings.getPartitionCount(), List.of())));
+                new Manifest(
+                        0,
+                        format,
+                        metadata,
+                        Collections.nCopies(settings.getPartitionCount(), List.of()),
+                        List.of(),
+                        0));
     }
 
     /** Opens the store without changing it. */
@@ -84,10 +103,13 @@ public final class Engine implements AutoCloseable {
      */
     public void completeRecovery(StoreMetadata newMetadata) {
         Disk disk = context.environment().disk();
-        Set<Long> orphanNumbers = new TreeSet<>(NumberedFiles.listNumbers(disk, SortedFile.NAME_PREFIX));
-        listFiles().forEach(file -> orphanNumbers.remove(file.descriptor.number()));
-        Runnable deleteOrphans =
-                () -> orphanNumbers.forEach(number -> disk.deleteFile(SortedFile.NAME_PREFIX + number));
+        Set<String> orphanNames = new TreeSet<>();
+        for (String prefix : List.of(SortedFile.NAME_PREFIX, SortedFile.SERIES_NAME_PREFIX)) {
+            NumberedFiles.listNumbers(disk, prefix).forEach(number -> orphanNames.add(prefix + number));
+        }
+        listFiles().forEach(file -> orphanNames.remove(file.getName()));
+        series.getFiles().forEach(live -> orphanNames.remove(live.file().getName()));
+        Runnable deleteOrphans = () -> orphanNames.forEach(disk::deleteFile);
         boolean hasPredecessor = NumberedFiles.listNumbers(disk, Manifest.NAME_PREFIX).stream()
                 .anyMatch(number -> number < manifestNumber);
         if (!hasPredecessor) {
@@ -124,7 +146,16 @@ public final class Engine implements AutoCloseable {
 
     /** Opens a cursor over the rows as they are now. {@code range} lies in one shard. */
     public RowCursor openCursor(KeyRange range, boolean descending) {
-        return reader.openCursor(partitions.get(getPartitionIndex(range.start())), range, descending);
+        if (SeriesFiles.isSeriesKey(range.start())) {
+            return series.openCursor(range, null);
+        }
+        RowCursor cursor = reader.openCursor(partitions.get(getPartitionIndex(range.start())), range, descending);
+        boolean isWholeShard = range.end().length <= EngineLayout.PREFIX_BYTES;
+        return isWholeShard && !descending ? series.openCursor(range, cursor) : cursor;
+    }
+
+    public SeriesFiles getSeries() {
+        return series;
     }
 
     /** Adds a sample of {@code range}, which lies in one shard. {@code isBuffered} selects the keys with a newer version elsewhere. */
@@ -181,18 +212,27 @@ public final class Engine implements AutoCloseable {
      */
     public void commitChanges(List<SortedFile> newFiles, List<KeyRange> deletedRanges, StoreMetadata newMetadata) {
         List<List<LiveFile>> fileLists = copyFileLists();
-        newFiles.forEach(
-                file -> fileLists.get(getPartitionIndex(file.getFirstKey())).add(new LiveFile(file)));
+        List<LiveFile> seriesFiles = new ArrayList<>(series.getFiles());
+        List<SortedFile> mergeableFiles = new ArrayList<>();
+        for (SortedFile file : newFiles) {
+            if (file.descriptor.seriesTimestamp() == 0) {
+                mergeableFiles.add(file);
+                fileLists.get(getPartitionIndex(file.getFirstKey())).add(new LiveFile(file));
+            } else {
+                seriesFiles.add(new LiveFile(file));
+            }
+        }
         for (int index = 0; index < fileLists.size(); index++) {
             deleteRanges(index, fileLists.get(index), deletedRanges);
         }
-        commitManifest(fileLists, newMetadata.withoutObsoleteRanges(deletedRanges));
-        compactor.recordCommit(newFiles, deletedRanges);
+        commitManifest(fileLists, seriesFiles, newMetadata.withoutObsoleteRanges(deletedRanges));
+        compactor.recordCommit(mergeableFiles, deletedRanges);
     }
 
     /** Resumes the background work. A loop calls it every few milliseconds. */
     public void tick(long nowNanos) {
         compactor.task.tick(nowNanos);
+        series.sweepTask.tick(nowNanos);
         directory.deletionTask.tick(nowNanos);
     }
 
@@ -222,7 +262,7 @@ public final class Engine implements AutoCloseable {
                     compaction.laterDeletions);
         }
         context.faults().reachFaultPoint("storage.compactionWritten");
-        commitManifest(fileLists, metadata);
+        commitManifest(fileLists, series.getFiles(), metadata);
     }
 
     private void deleteRanges(int partitionIndex, List<LiveFile> files, List<KeyRange> ranges) {
@@ -239,15 +279,17 @@ public final class Engine implements AutoCloseable {
                 .toList();
     }
 
-    private void commitManifest(List<List<LiveFile>> fileLists, StoreMetadata newMetadata) {
+    private void commitManifest(List<List<LiveFile>> fileLists, List<LiveFile> seriesFiles, StoreMetadata newMetadata) {
         Disk disk = context.environment().disk();
-        List<List<Manifest.Entry>> entries = fileLists.stream()
-                .map(files -> files.stream()
-                        .map(live ->
-                                new Manifest.Entry(live.file().descriptor, live.deletedRanges(), live.deletedBytes()))
-                        .toList())
-                .toList();
-        Manifest manifest = new Manifest(directory.allocateFileNumber(), directory.format, newMetadata, entries);
+        List<List<Manifest.Entry>> entries =
+                fileLists.stream().map(Engine::listEntries).toList();
+        Manifest manifest = new Manifest(
+                directory.allocateFileNumber(),
+                directory.format,
+                newMetadata,
+                entries,
+                listEntries(seriesFiles),
+                series.getExpiryTimestamp());
         manifest.writeFile(disk, directory.cipher);
         context.faults().reachFaultPoint("storage.manifestWritten");
         try {
@@ -258,8 +300,15 @@ public final class Engine implements AutoCloseable {
         }
         manifestNumber = manifest.number();
         metadata = newMetadata;
+        series.replaceFiles(seriesFiles);
         for (int i = 0; i < partitions.size(); i++) {
             partitions.get(i).replaceFiles(fileLists.get(i));
         }
+    }
+
+    private static List<Manifest.Entry> listEntries(List<LiveFile> files) {
+        return files.stream()
+                .map(live -> new Manifest.Entry(live.file().descriptor, live.deletedRanges(), live.deletedBytes()))
+                .toList();
     }
 }

@@ -142,12 +142,17 @@ final class EngineReader {
                         file, startSection, directory.format.hashKey(range.start(), 0, prefixBytes));
     }
 
+    /** The caller passes the cursor's reader to {@link #releaseReader}. */
+    FileCursor openFileCursor(SortedFile file, KeyRange range) {
+        return new FileCursor(file, acquireReader(), List.of(range), false);
+    }
+
     private BlockReader acquireReader() {
         BlockReader reader = pooledReaders.poll();
         return reader == null ? new BlockReader(directory, null) : reader;
     }
 
-    private void releaseReader(BlockReader reader) {
+    void releaseReader(BlockReader reader) {
         if (reader.getBufferBytes() <= MAX_POOLED_BUFFER_BYTES) {
             // A failed read may have left the buffers inconsistent with the position.
             reader.resetPosition();

@@ -71,7 +71,18 @@ public final class FileDirectory {
 
     /** Counts the files that predate the current key, also those that are unfinished or obsolete. Does not block. */
     public long countOutdatedFiles() {
-        return keyVersionByName.keySet().stream().filter(this::isOutdated).count();
+        return keyVersionByName.keySet().stream()
+                .filter(name -> !name.startsWith(SortedFile.SERIES_NAME_PREFIX) && isOutdated(name))
+                .count();
+    }
+
+    /** The {@link SeriesFiles} are never rewritten, so they keep their keys until they expire. */
+    int findOldestSeriesKeyVersion() {
+        return keyVersionByName.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(SortedFile.SERIES_NAME_PREFIX))
+                .mapToInt(Map.Entry::getValue)
+                .min()
+                .orElse(Integer.MAX_VALUE);
     }
 
     /** The file stays open until it is deleted or the store closes. Creating the manifest that lists it makes its name durable. */

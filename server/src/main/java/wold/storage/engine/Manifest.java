@@ -24,7 +24,13 @@ import wold.storage.format.Envelope;
  *
  * @param partitions the files of each partition, from the oldest to the newest
  */
-record Manifest(long number, FileFormat format, StoreMetadata metadata, List<List<Entry>> partitions) {
+record Manifest(
+        long number,
+        FileFormat format,
+        StoreMetadata metadata,
+        List<List<Entry>> partitions,
+        List<Entry> seriesFiles,
+        long seriesExpiryTimestamp) {
     static final String NAME_PREFIX = "manifest-";
     private static final int VERSION = 3;
     private static final int UNSEALED_VERSION = 2;
@@ -45,7 +51,9 @@ record Manifest(long number, FileFormat format, StoreMetadata metadata, List<Lis
                             number,
                             new FileFormat(body.readVarint(), body.readLong(), true),
                             readMetadata(body),
-                            readList(body, () -> readList(body, () -> readEntry(body, isSealed))));
+                            readList(body, () -> readList(body, () -> readEntry(body, isSealed))),
+                            isSealed ? readList(body, () -> readEntry(body, true)) : List.of(),
+                            isSealed ? body.readVarlong() : 0);
                 }
             }
         }
@@ -67,6 +75,8 @@ record Manifest(long number, FileFormat format, StoreMetadata metadata, List<Lis
         ByteWriter writer = new ByteWriter(256).writeVarint(format.pageBytes).writeLong(format.hashSeed);
         writeMetadata(writer);
         writeList(writer, partitions, entries -> writeList(writer, entries, entry -> writeEntry(writer, entry)));
+        writeList(writer, seriesFiles, entry -> writeEntry(writer, entry));
+        writer.writeVarint(seriesExpiryTimestamp);
         byte[] record = cipher.sealCopy(writer.toByteArray(), FileFormat.computeContext(number, 0));
         NumberedFiles.createFile(
                 disk,
@@ -112,7 +122,8 @@ record Manifest(long number, FileFormat format, StoreMetadata metadata, List<Lis
                 .writeVarint(descriptor.footerBytes())
                 .writeInt(descriptor.footerChecksum())
                 .writeBoolean(descriptor.isSealed())
-                .writeVarint(descriptor.keyVersion());
+                .writeVarint(descriptor.keyVersion())
+                .writeVarint(descriptor.seriesTimestamp());
         writeRanges(writer, entry.deletedRanges());
         writer.writeVarint(entry.deletedBytes());
     }
@@ -125,7 +136,8 @@ record Manifest(long number, FileFormat format, StoreMetadata metadata, List<Lis
                         reader.readVarint(),
                         reader.readInt(),
                         hasKeyVersion && reader.readBoolean(),
-                        hasKeyVersion ? reader.readVarint() : 0),
+                        hasKeyVersion ? reader.readVarint() : 0,
+                        hasKeyVersion ? reader.readVarlong() : 0),
                 readRanges(reader),
                 reader.readVarlong());
     }

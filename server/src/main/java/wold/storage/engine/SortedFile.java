@@ -10,14 +10,26 @@ import wold.runtime.StorageException;
 /** An open, immutable file of at least one row, in the {@link FileFormat}. Any thread may read it. */
 public final class SortedFile {
     public static final String NAME_PREFIX = "rows-";
+    static final String SERIES_NAME_PREFIX = "stream-";
 
     /**
      * What the manifest records of a file.
      *
      * @param keyVersion the file has no record under an earlier key, and no row that was deleted before that key was created
+     * @param seriesTimestamp that of the newest row of one of the {@link SeriesFiles}; 0 for any other file
      */
     record Descriptor(
-            long number, long footerOffset, int footerBytes, int footerChecksum, boolean isSealed, int keyVersion) {}
+            long number,
+            long footerOffset,
+            int footerBytes,
+            int footerChecksum,
+            boolean isSealed,
+            int keyVersion,
+            long seriesTimestamp) {
+        String getName() {
+            return (seriesTimestamp == 0 ? NAME_PREFIX : SERIES_NAME_PREFIX) + number;
+        }
+    }
 
     final Descriptor descriptor;
     final FileFooter footer;
@@ -47,7 +59,7 @@ public final class SortedFile {
     }
 
     static SortedFile openFile(FileDirectory directory, Descriptor descriptor) {
-        String name = NAME_PREFIX + descriptor.number();
+        String name = descriptor.getName();
         Disk.File file = directory.openFile(name);
         byte[] encoded = new byte[descriptor.footerBytes()];
         if (file.getSize() < descriptor.footerOffset() + encoded.length) {
@@ -86,7 +98,7 @@ public final class SortedFile {
     }
 
     String getName() {
-        return NAME_PREFIX + descriptor.number();
+        return descriptor.getName();
     }
 
     long getFileBytes() {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.runtime.Invariants;
+import wold.runtime.SeriesKeys;
 import wold.storage.environment.NumberedFiles;
+import wold.storage.format.EngineLayout;
 
 /**
  * Writes rows of one partition, in strictly ascending key order, to a new file. One thread at a time calls it, and a call
@@ -27,6 +29,10 @@ public final class SortedFileWriter {
     private final IntArrayList cacheSlots = new IntArrayList();
     private Disk.@Nullable File file;
     private int keyVersion;
+
+    /** See {@link SortedFile.Descriptor#seriesTimestamp}. */
+    private long seriesTimestamp;
+
     private long fileOffset;
     private long rowCount;
     private long deletionCount;
@@ -65,6 +71,13 @@ public final class SortedFileWriter {
         sectionOffsets.addLong(0);
     }
 
+    /** Returns a writer of one of the {@link SeriesFiles}. */
+    public static SortedFileWriter createSeriesWriter(FileDirectory directory) {
+        var writer = new SortedFileWriter(directory, true, Integer.MAX_VALUE);
+        writer.seriesTimestamp = 1;
+        return writer;
+    }
+
     /** Copies the key at {@code keyOffset} and the value after it. A {@code valueLength} of -1 is a deletion. */
     public void addRow(byte[] source, int keyOffset, int keyLength, int valueLength) {
         int byteCount = keyLength + Math.max(0, valueLength);
@@ -90,6 +103,10 @@ public final class SortedFileWriter {
         FileFormat.writeInt(block, blockLength + Short.BYTES, valueLength);
         System.arraycopy(source, keyOffset, block, lastKeyOffset, byteCount);
         blockLength = lastKeyOffset + byteCount;
+        if (seriesTimestamp != 0) {
+            seriesTimestamp =
+                    Math.max(seriesTimestamp, SeriesKeys.getTimestamp(source, keyOffset + EngineLayout.PREFIX_BYTES));
+        }
         keyHashSum += hash;
         rowCount++;
         deletionCount += valueLength < 0 ? 1 : 0;
@@ -124,7 +141,8 @@ public final class SortedFileWriter {
                 encoded.length,
                 FileFormat.computeChecksum(encoded, 0, encoded.length),
                 true,
-                keyVersion);
+                keyVersion,
+                seriesTimestamp);
         return new SortedFile(directory, descriptor, footer, openFile(), cacheSlots.toIntArray());
     }
 
@@ -159,7 +177,8 @@ public final class SortedFileWriter {
             }
             if (blockFirstKeys.size() == format.maxBlockCount
                     || hashCount >= format.maxHashCount
-                    || sectionRowBytes >= format.getSectionBytes()) {
+                    // Each section has a key on the heap, and series take terabytes.
+                    || (seriesTimestamp == 0 && sectionRowBytes >= format.getSectionBytes())) {
                 sealSection(Arrays.copyOf(firstKey, Arrays.mismatch(lastKey, firstKey) + 1));
             }
         } else if (boundaryKeys.isEmpty()) {
@@ -274,7 +293,7 @@ public final class SortedFileWriter {
     }
 
     private String getName() {
-        return SortedFile.NAME_PREFIX + fileNumber;
+        return (seriesTimestamp == 0 ? SortedFile.NAME_PREFIX : SortedFile.SERIES_NAME_PREFIX) + fileNumber;
     }
 
     private int alignToPage(int byteCount) {

@@ -41,6 +41,9 @@ public final class SnapshotHost implements MessageHandler {
         int getLeaderId();
 
         boolean isObsolete();
+
+        /** See {@link wold.raft.Replica#requestApply}. */
+        boolean requestApply();
     }
 
     private final SnapshotTransport transport;

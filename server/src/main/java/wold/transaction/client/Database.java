@@ -8,6 +8,7 @@ import wold.item.Digest;
 import wold.item.IndexSchema;
 import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
+import wold.transaction.changelog.StreamShards;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.ResendContext;
@@ -115,4 +116,6 @@ public interface Database {
 
     /** Delivers a command at least once to the metadata group's leader. Answers Written, whose new item is the encoded reply, or Unknown. */
     void sendMapCommand(byte[] encodedRequest, Consumer<Result> callback);
+
+    StreamShards getStreams();
 }

@@ -10,6 +10,7 @@ import wold.item.ShardRanges;
 import wold.routing.Router;
 import wold.runtime.KeyRange;
 import wold.time.TimerWheel;
+import wold.transaction.changelog.StreamShards;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -26,12 +27,22 @@ public final class RoutedDatabase implements Database {
     private final TimerWheel timers;
     private final LongSupplier clusterTime;
     private final RequestRouter requests;
+    private final StreamShards streams;
     private final LongSupplier arrivalMillis;
     private final LongSupplier mapVersion;
     private final ResendContext resendContext;
 
-    public RoutedDatabase(Router router, TimerWheel timers, LongSupplier clusterTime, RequestRouter requests) {
-        this(router, timers, clusterTime, requests, clusterTime, () -> Caller.NO_MAP_VERSION, ResendContext.UNSIGNED);
+    public RoutedDatabase(
+            Router router, TimerWheel timers, LongSupplier clusterTime, RequestRouter requests, StreamShards streams) {
+        this(
+                router,
+                timers,
+                clusterTime,
+                requests,
+                streams,
+                clusterTime,
+                () -> Caller.NO_MAP_VERSION,
+                ResendContext.UNSIGNED);
     }
 
     private RoutedDatabase(
@@ -39,6 +50,7 @@ public final class RoutedDatabase implements Database {
             TimerWheel timers,
             LongSupplier clusterTime,
             RequestRouter requests,
+            StreamShards streams,
             LongSupplier arrivalMillis,
             LongSupplier mapVersion,
             ResendContext resendContext) {
@@ -46,6 +58,7 @@ public final class RoutedDatabase implements Database {
         this.timers = timers;
         this.clusterTime = clusterTime;
         this.requests = requests;
+        this.streams = streams;
         this.arrivalMillis = arrivalMillis;
         this.mapVersion = mapVersion;
         this.resendContext = resendContext;
@@ -53,17 +66,20 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public Database bindArrival(long boundMillis) {
-        return new RoutedDatabase(router, timers, clusterTime, requests, () -> boundMillis, mapVersion, resendContext);
+        return new RoutedDatabase(
+                router, timers, clusterTime, requests, streams, () -> boundMillis, mapVersion, resendContext);
     }
 
     @Override
     public Database bindMapVersion(LongSupplier boundVersion) {
-        return new RoutedDatabase(router, timers, clusterTime, requests, arrivalMillis, boundVersion, resendContext);
+        return new RoutedDatabase(
+                router, timers, clusterTime, requests, streams, arrivalMillis, boundVersion, resendContext);
     }
 
     @Override
     public Database bindResendContext(ResendContext boundContext) {
-        return new RoutedDatabase(router, timers, clusterTime, requests, arrivalMillis, mapVersion, boundContext);
+        return new RoutedDatabase(
+                router, timers, clusterTime, requests, streams, arrivalMillis, mapVersion, boundContext);
     }
 
     @Override
@@ -110,6 +126,11 @@ public final class RoutedDatabase implements Database {
     @Override
     public void readItems(List<byte[]> keys, boolean allowSubset, Consumer<Result> callback) {
         routeRequest(RequestOwners.createRead(getRanges(), new Request.Keys(keys, allowSubset)), callback);
+    }
+
+    @Override
+    public StreamShards getStreams() {
+        return streams;
     }
 
     @Override

@@ -12,7 +12,7 @@ import wold.transaction.protocol.Caller;
  * Limits the store scans that one loop has in progress. Read threads produce pages faster than a loop consumes
  * them, so without a limit parallel scans fill the heap and occupy the threads that load items for transactions.
  */
-final class ScanQueue {
+public final class ScanQueue {
 
     /** A store that is dropped or replaced never completes its scans, so their slots expire. */
     static final int SLOT_TIMEOUT_MILLIS = 1000;
@@ -27,7 +27,7 @@ final class ScanQueue {
     private long nextScanId;
     private boolean startingScans;
 
-    ScanQueue(TimerWheel timers, int maxActiveCount) {
+    public ScanQueue(TimerWheel timers, int maxActiveCount) {
         this.maxActiveCount = maxActiveCount;
         this.timers = timers;
     }
@@ -36,7 +36,7 @@ final class ScanQueue {
      * Calls {@code scan} once a slot is free, with the action that frees the slot again. If an earlier transmission of
      * the caller's request is still waiting, {@code scan} replaces it at its position in the queue.
      */
-    void submitScan(Caller caller, Consumer<Runnable> scan) {
+    public void submitScan(Caller caller, Consumer<Runnable> scan) {
         waitingScans.put(new RequestKey(caller.nodeId(), caller.loopIndex(), caller.requestId()), scan);
         startScans();
     }

@@ -174,7 +174,7 @@ public final class ShardState {
         return fenceTermsByShard;
     }
 
-    long getMinMapVersion() {
+    public long getMinMapVersion() {
         return minMapVersion;
     }
 

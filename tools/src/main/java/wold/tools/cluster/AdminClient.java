@@ -196,7 +196,7 @@ public final class AdminClient implements AutoCloseable {
         // The client omits a default port from the Host header.
         String host =
                 uri.getPort() == ("https".equals(uri.getScheme()) ? 443 : 80) ? uri.getHost() : uri.getAuthority();
-        String target = SignatureHeaders.TARGET_PREFIX + operation;
+        String target = SignatureHeaders.formatTarget(operation);
 
         RequestSigner.Signature signature = new RequestSigner(file.accessKeyId(), file.secretAccessKey(), file.region())
                 .sign(host, target, body, 0, body.length, System.currentTimeMillis());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import wold.gateway.api.Call;
 import wold.gateway.api.TableSizes;
 import wold.gateway.api.parameter.Parameters;
@@ -26,6 +27,7 @@ public final class CreateTableRequest implements Runnable {
 
     private final Call call;
     private final TableDefinition definition;
+    private final @Nullable StreamSpecification stream;
 
     public CreateTableRequest(Call call) {
         this.call = call;
@@ -59,6 +61,7 @@ public final class CreateTableRequest implements Runnable {
             throw new ValidationException("Invalid KeySchema: Some index key attribute have no definition");
         }
         List<KeyAttribute> keys = KeyDefinitions.resolveKeys(roles, types);
+        stream = settings.getStream(tableName);
         long nowMillis = call.getContext().loop().clock().getWallMillis();
         definition = settings.applyTo(new TableDefinition(
                         0,
@@ -89,17 +92,19 @@ public final class CreateTableRequest implements Runnable {
     @Override
     public void run() {
         TableDefinition[] createdTable = new TableDefinition[1];
-        call.getCatalog().createTable(definition, table -> createdTable[0] = table, status -> {
-            if (status == MapStatus.OK) {
-                TableRequests.respondWithTable(
-                        call,
-                        "TableDescription",
-                        createdTable[0],
-                        createdTable[0].listKeySpaceIds().stream()
-                                .collect(Collectors.toMap(id -> id, _ -> new TableSizes.Size(0, 0))));
-            } else {
-                TableRequests.respondWithFailure(call, status, definition.name());
-            }
-        });
+        call.getCatalog()
+                .createTable(
+                        definition, stream == null ? null : stream.view(), table -> createdTable[0] = table, status -> {
+                            if (status == MapStatus.OK) {
+                                TableRequests.respondWithTable(
+                                        call,
+                                        "TableDescription",
+                                        createdTable[0],
+                                        createdTable[0].listKeySpaceIds().stream()
+                                                .collect(Collectors.toMap(id -> id, _ -> new TableSizes.Size(0, 0))));
+                            } else {
+                                TableRequests.respondWithFailure(call, status, definition.name());
+                            }
+                        });
     }
 }

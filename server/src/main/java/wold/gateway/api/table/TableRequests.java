@@ -100,7 +100,9 @@ public final class TableRequests {
             throw new ValidationException(
                     "At least one of DeletionProtectionEnabled, ConflictMode or another table setting is required");
         }
-        TableUpdate update = sharedSettings.createUpdate(settings.deletionProtected, settings.conflictMode);
+        TableUpdate otherUpdate = sharedSettings.createUpdate(settings.deletionProtected, settings.conflictMode);
+        StreamSpecification stream = sharedSettings.getStream(target.name());
+        TableUpdate update = stream == null ? otherUpdate : new TableUpdate.StreamChange(stream.view(), otherUpdate);
         return () ->
                 updateTable(call, target, update, table -> respondWithTable(call, "TableDescription", table, Map.of()));
     }
@@ -160,7 +162,9 @@ public final class TableRequests {
                 call,
                 target,
                 table -> call.getCatalog().updateTable(table, update, onUpdated, status -> {
-                    if (status != MapStatus.OK) {
+                    if (status == MapStatus.ALREADY_EXISTS && update instanceof TableUpdate.StreamChange change) {
+                        call.sendResponse(StreamSpecification.describeRefusal(call, table, change));
+                    } else if (status != MapStatus.OK) {
                         respondWithFailure(call, status, target.name());
                     }
                 }));
@@ -203,7 +207,7 @@ public final class TableRequests {
                             switch (table.state()) {
                                 case ACTIVE -> "ACTIVE";
                                 case DELETING, PURGING -> "DELETING";
-                                case UNDELETING -> "CREATING";
+                                case CREATING, UNDELETING -> "CREATING";
                             })
                     .writeNumberProperty("CreationDateTime", creationSeconds)
                     .writeStringProperty("TableId", table.computeUuid().toString())
@@ -226,6 +230,7 @@ public final class TableRequests {
             }
 
             TableSettings.writeOptions(json, table);
+            StreamSpecification.writeMembers(json, call, table);
             writeBilling(json, creationSeconds);
             json.writeEndObject();
         });

@@ -35,6 +35,16 @@ final class TableSettings {
     private @Nullable Boolean requiresInvocationId;
     private @Nullable Boolean logsAccess;
     private Map<String, Integer> warmUnits = Map.of();
+    private @Nullable StreamSpecification stream;
+
+    /** Returns null unless the request has that member. */
+    @Nullable
+    StreamSpecification getStream(String tableName) {
+        if (stream != null) {
+            stream.checkTableName(tableName);
+        }
+        return stream;
+    }
 
     /** Returns {@code table} with the options that the request has named. */
     TableDefinition applyTo(TableDefinition table) {
@@ -81,7 +91,7 @@ final class TableSettings {
                         List.of("MaxReadRequestUnits", "MaxWriteRequestUnits"),
                         UNLIMITED_THROUGHPUT,
                         UNLIMITED_THROUGHPUT);
-            case "StreamSpecification" -> requireDisabled(json, name, "StreamEnabled", List.of("StreamViewType"));
+            case "StreamSpecification" -> stream = StreamSpecification.readFrom(json);
             case "SSESpecification" -> requireDisabled(json, name, "Enabled", List.of("SSEType", "KMSMasterKeyId"));
             // CreateTable reads its tags and local indexes itself. The tags of an existing table change through
             // TagResource.

@@ -63,7 +63,7 @@ public final class LoopClient implements AutoCloseable {
     }
 
     public static AsciiString createTarget(String operation) {
-        return AsciiString.cached(SignatureHeaders.TARGET_PREFIX + operation);
+        return AsciiString.cached(SignatureHeaders.formatTarget(operation));
     }
 
     public EventLoop getLoop() {

@@ -1,0 +1,78 @@
+package wold.catalog;
+
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import wold.item.ConflictMode;
+import wold.item.StreamDefinition;
+import wold.item.StreamDefinition.State;
+import wold.item.StreamView;
+import wold.item.TableDefinition;
+import wold.metadata.ClusterMap;
+import wold.metadata.MapCommand;
+
+/** The rules for changing streams, as functions of the map. */
+public final class StreamChanges {
+    private StreamChanges() {}
+
+    /** Returns whether the table's last stream is fully disabled or, for {@code isEnabling} false, fully enabled. */
+    static boolean canChangeStream(ClusterMap map, int tableId, boolean isEnabling) {
+        State state = map.streams()
+                .findLatestStream(tableId)
+                .map(StreamDefinition::state)
+                .orElse(State.DISABLED);
+        return state == (isEnabling ? State.DISABLED : State.ENABLED);
+    }
+
+    static ClusterMap addStream(ClusterMap map, TableDefinition table, StreamView view, long wallMillis) {
+        Set<Long> usedMillis = map.streams().entries().stream()
+                .map(StreamDefinition::creationMillis)
+                .collect(Collectors.toSet());
+        long creationMillis = wallMillis;
+        while (usedMillis.contains(creationMillis)) {
+            creationMillis++;
+        }
+        var keys = new TableDefinition(
+                table.id(),
+                table.name(),
+                table.partitionKey(),
+                table.sortKey(),
+                0,
+                false,
+                null,
+                false,
+                ConflictMode.EXCLUSIVE);
+        var stream = new StreamDefinition(
+                map.nextTableId(), keys, view, creationMillis, State.ENABLING, StreamDefinition.Bounds.UNKNOWN);
+        return map.withMinNextTableId(stream.id() + 1).withStreams(map.streams().withStream(stream));
+    }
+
+    static ClusterMap markDisabling(ClusterMap map, int tableId) {
+        return map.streams()
+                .findLatestStream(tableId)
+                .filter(StreamDefinition::isOpen)
+                .map(stream ->
+                        map.withStreams(map.streams().withStream(stream.withState(State.DISABLING, stream.bounds()))))
+                .orElse(map);
+    }
+
+    public static ClusterMap completeTransition(ClusterMap map, MapCommand.CompleteStream completion) {
+        StreamDefinition stream =
+                map.streams().findStream(completion.streamId()).orElse(null);
+        if (stream == null || stream.state() != completion.state()) {
+            return map;
+        }
+        ClusterMap changed = map.withStreams(map.streams()
+                .withStream(stream.withState(stream.isOpen() ? State.ENABLED : State.DISABLED, completion.bounds())));
+        TableDefinition table = findCreatingTable(map, stream);
+        return table == null ? changed : changed.withTable(table.withState(table.id(), TableDefinition.State.ACTIVE));
+    }
+
+    /** Returns the stream's table if that has not accepted any write yet. */
+    static @Nullable TableDefinition findCreatingTable(ClusterMap map, StreamDefinition stream) {
+        TableDefinition table = map.tables().get(stream.table().name());
+        return table != null && table.id() == stream.table().id() && table.state() == TableDefinition.State.CREATING
+                ? table
+                : null;
+    }
+}

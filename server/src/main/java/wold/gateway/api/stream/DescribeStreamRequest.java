@@ -1,0 +1,138 @@
+package wold.gateway.api.stream;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Call;
+import wold.gateway.api.parameter.Parameters;
+import wold.gateway.json.JsonReader;
+import wold.item.StreamDefinition;
+import wold.item.TableDefinition;
+import wold.transaction.changelog.RecordPosition;
+
+/** DescribeStream. Without a Limit it lists all shards, because some consumers read only the first page. */
+public final class DescribeStreamRequest implements Runnable {
+    private enum FilterType {
+        CHILD_SHARDS
+    }
+
+    private final Call call;
+    private final String arn;
+    private final Predicate<StreamDefinition> isRequested;
+    private String startShardId = "";
+    private int limit = Integer.MAX_VALUE;
+    private boolean listsChildren;
+
+    public DescribeStreamRequest(Call call) {
+        this.call = call;
+        JsonReader json = call.getJson();
+        String requestedArn = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "StreamArn" -> requestedArn = json.readString();
+                case "ExclusiveStartShardId" -> startShardId = json.readString();
+                case "Limit" -> limit = json.readInt(1, Integer.MAX_VALUE);
+                case "ShardFilter" -> readFilter(json);
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        arn = Parameters.require(requestedArn, "StreamArn");
+        isRequested = StreamNames.parseArn(call, arn);
+    }
+
+    @Override
+    public void run() {
+        call.refreshCatalog(() -> call.getContext().catalog().getStreams().entries().stream()
+                .filter(isRequested)
+                .findFirst()
+                .ifPresentOrElse(
+                        stream -> call.respondWithObject(json -> writeDescription(json, stream)),
+                        () -> call.sendResponse(ApiError.RESOURCE_NOT_FOUND.toResponse(
+                                "Requested resource not found: Stream: " + arn + " not found"))));
+    }
+
+    private void readFilter(JsonReader json) {
+        json.beginObject();
+        FilterType type = null;
+        String parentId = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "Type" -> type = json.readEnum(FilterType.values());
+                case "ShardId" -> parentId = json.readString();
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        Parameters.require(type, "ShardFilter.Type");
+        Parameters.require(parentId, "ShardFilter.ShardId");
+        listsChildren = true;
+    }
+
+    private void writeDescription(JsonGenerator json, StreamDefinition stream) {
+        json.writeObjectPropertyStart("StreamDescription")
+                .writeStringProperty("StreamArn", StreamNames.formatArn(call, stream))
+                .writeStringProperty("StreamLabel", StreamNames.formatLabel(stream))
+                .writeStringProperty("StreamStatus", stream.state().name())
+                .writeStringProperty("StreamViewType", stream.view().name())
+                .writeNumberProperty("CreationRequestDateTime", BigDecimal.valueOf(stream.creationMillis(), 3))
+                .writeStringProperty("TableName", stream.table().name())
+                .writeNumberProperty(
+                        "RetentionSeconds",
+                        call.getContext().catalog().getStreams().retentionSeconds());
+        writeBound(json, "StartTimestamp", stream.bounds().startTimestamp());
+        writeBound(json, "EndTimestamp", stream.bounds().endTimestamp());
+        json.writeArrayPropertyStart("KeySchema");
+        writeKey(json, stream.table().partitionKey(), "HASH");
+        writeKey(json, stream.table().sortKey(), "RANGE");
+        json.writeEndArray();
+        writeShards(json, stream);
+        json.writeEndObject();
+    }
+
+    /** A shard lasts as long as its stream, so none has a child. */
+    private void writeShards(JsonGenerator json, StreamDefinition stream) {
+        List<String> shardIds = listsChildren || stream.state() == StreamDefinition.State.ENABLING
+                ? List.of()
+                : call.getContext()
+                        .database()
+                        .getRanges()
+                        .streamDataShards()
+                        .sorted()
+                        .mapToObj(shard -> StreamNames.formatShardId(stream, shard))
+                        .filter(shardId -> shardId.compareTo(startShardId) > 0)
+                        .toList();
+        json.writeArrayPropertyStart("Shards");
+        for (String shardId : shardIds.subList(0, Math.min(limit, shardIds.size()))) {
+            json.writeStartObject()
+                    .writeStringProperty("ShardId", shardId)
+                    .writeObjectPropertyStart("SequenceNumberRange")
+                    .writeStringProperty(
+                            "StartingSequenceNumber", StreamNames.formatSequenceNumber(RecordPosition.START));
+            if (stream.state() == StreamDefinition.State.DISABLED) {
+                json.writeStringProperty("EndingSequenceNumber", StreamNames.formatEndingSequenceNumber(stream));
+            }
+            json.writeEndObject().writeEndObject();
+        }
+        json.writeEndArray();
+        if (shardIds.size() > limit) {
+            json.writeStringProperty("LastEvaluatedShardId", shardIds.get(limit - 1));
+        }
+    }
+
+    private static void writeBound(JsonGenerator json, String name, long timestamp) {
+        if (timestamp != Long.MAX_VALUE) {
+            json.writeStringProperty(name, Long.toString(timestamp));
+        }
+    }
+
+    private static void writeKey(JsonGenerator json, TableDefinition.@Nullable KeyAttribute key, String keyType) {
+        if (key != null) {
+            json.writeStartObject()
+                    .writeStringProperty("AttributeName", key.name())
+                    .writeStringProperty("KeyType", keyType)
+                    .writeEndObject();
+        }
+    }
+}

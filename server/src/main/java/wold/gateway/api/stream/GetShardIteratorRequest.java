@@ -1,0 +1,158 @@
+package wold.gateway.api.stream;
+
+import org.jspecify.annotations.Nullable;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.ApiException;
+import wold.gateway.api.Call;
+import wold.gateway.api.parameter.Parameters;
+import wold.gateway.json.JsonReader;
+import wold.item.StreamDefinition;
+import wold.item.ValidationException;
+import wold.transaction.changelog.RecordPage;
+import wold.transaction.changelog.RecordPosition;
+import wold.transaction.changelog.StreamCursor;
+import wold.transaction.client.Database;
+
+/** GetShardIterator. */
+public final class GetShardIteratorRequest implements Runnable {
+    /** A client's clock may be this far ahead of the node's. */
+    private static final long MAX_CLOCK_LEAD_MILLIS = 1_000;
+
+    /** No node's timestamps lag those of another by this much. */
+    private static final long MAX_TIMESTAMP_LEAD_MICROS = 60_000_000;
+
+    private enum Type {
+        TRIM_HORIZON,
+        LATEST,
+        AT_SEQUENCE_NUMBER,
+        AFTER_SEQUENCE_NUMBER,
+        AT_TIMESTAMP,
+        /** Precedes every record with at least that commit timestamp. Some with lower ones can follow too. */
+        AT_COMMIT_TIMESTAMP
+    }
+
+    private final Call call;
+    private final Type type;
+    private final ShardIterator iterator;
+    private @Nullable String sequenceNumber;
+    private @Nullable String commitTimestamp;
+    private @Nullable Double epochSeconds;
+
+    public GetShardIteratorRequest(Call call) {
+        this.call = call;
+        JsonReader json = call.getJson();
+        String arn = null;
+        String shardId = null;
+        Type requestedType = null;
+        for (String name; (name = json.nextMember()) != null; ) {
+            switch (name) {
+                case "StreamArn" -> arn = json.readString();
+                case "ShardId" -> shardId = json.readString();
+                case "ShardIteratorType" -> requestedType = json.readEnum(Type.values());
+                case "SequenceNumber" -> sequenceNumber = json.readString();
+                case "CommitTimestamp" -> commitTimestamp = json.readString();
+                case "Timestamp" -> epochSeconds = json.readEpochSeconds();
+                default -> throw json.createUnsupportedError();
+            }
+        }
+        type = Parameters.require(requestedType, "ShardIteratorType");
+        shardId = Parameters.require(shardId, "ShardId");
+        StreamCursor cursor = createCursor();
+        StreamDefinition stream = call.getContext().catalog().getStreams().entries().stream()
+                .filter(StreamNames.parseArn(call, Parameters.require(arn, "StreamArn")))
+                .findFirst()
+                .orElseThrow(GetShardIteratorRequest::createMissingStreamError);
+        Database database = call.getContext().database();
+        int shard = StreamNames.parseShardId(stream, database.getRanges(), shardId);
+        if (shard < 0) {
+            throw new ApiException(ApiError.RESOURCE_NOT_FOUND, "Requested resource not found: Shard does not exist");
+        }
+        iterator = new ShardIterator(
+                stream.id(),
+                stream.creationMillis(),
+                shard,
+                cursor,
+                database.getStreams().getTimestamp());
+    }
+
+    static ApiException createMissingStreamError() {
+        return new ApiException(ApiError.RESOURCE_NOT_FOUND, "Requested resource not found: Stream does not exist");
+    }
+
+    @Override
+    public void run() {
+        switch (type) {
+            case TRIM_HORIZON, AT_TIMESTAMP -> respondWithCursor(iterator.cursor());
+            case LATEST -> iterator.readPage(call, 0, 0, page -> respondWithCursor(page.nextCursor()));
+            case AT_SEQUENCE_NUMBER, AFTER_SEQUENCE_NUMBER, AT_COMMIT_TIMESTAMP ->
+                iterator.readPage(call, 1, 1, this::checkPosition);
+        }
+    }
+
+    /** An iterator that is ahead of the cluster would silently skip the records up to its position. */
+    private void checkPosition(RecordPage page) {
+        long nowTimestamp = Math.max(
+                page.resolvedTimestamp(),
+                call.getContext().database().getStreams().getTimestamp());
+        if (iterator.cursor().position().timestamp() - nowTimestamp > MAX_TIMESTAMP_LEAD_MICROS) {
+            call.sendResponse(ApiError.VALIDATION.toResponse(
+                    "The SequenceNumber or CommitTimestamp is ahead of this cluster's timestamp " + nowTimestamp));
+        } else {
+            respondWithCursor(iterator.cursor());
+        }
+    }
+
+    private void respondWithCursor(StreamCursor cursor) {
+        call.respondWithObject(json -> json.writeStringProperty(
+                "ShardIterator",
+                iterator.withCursor(cursor, iterator.issueTimestamp()).formatText()));
+    }
+
+    private StreamCursor createCursor() {
+        checkAllowed(
+                "SequenceNumber",
+                sequenceNumber,
+                type == Type.AT_SEQUENCE_NUMBER || type == Type.AFTER_SEQUENCE_NUMBER);
+        checkAllowed("Timestamp", epochSeconds, type == Type.AT_TIMESTAMP);
+        checkAllowed("CommitTimestamp", commitTimestamp, type == Type.AT_COMMIT_TIMESTAMP);
+        return switch (type) {
+            case TRIM_HORIZON, LATEST -> StreamCursor.OLDEST;
+            case AFTER_SEQUENCE_NUMBER -> new StreamCursor(parseSequenceNumber());
+            case AT_SEQUENCE_NUMBER -> {
+                RecordPosition position = parseSequenceNumber();
+                yield new StreamCursor(new RecordPosition(position.timestamp(), Math.max(0, position.ordinal() - 1)));
+            }
+            case AT_TIMESTAMP -> new StreamCursor(RecordPosition.START, true, getWallMillis());
+            case AT_COMMIT_TIMESTAMP -> {
+                String digits = Parameters.require(commitTimestamp, "CommitTimestamp");
+                if (!digits.matches("[0-8]?[0-9]{1,18}")) {
+                    throw ValidationException.createForParameter("Invalid CommitTimestamp: " + digits);
+                }
+                yield new StreamCursor(new RecordPosition(Long.parseLong(digits), 0));
+            }
+        };
+    }
+
+    private RecordPosition parseSequenceNumber() {
+        return StreamNames.parseSequenceNumber(Parameters.require(sequenceNumber, "SequenceNumber"));
+    }
+
+    private long getWallMillis() {
+        long wallMillis = epochSeconds == null ? 0 : Math.round(epochSeconds * 1000);
+        if (wallMillis <= 0) {
+            throw ValidationException.createForParameter(
+                    "Valid timestamp must be provided when the iterator type is AT_TIMESTAMP");
+        }
+        if (wallMillis > call.getContext().loop().clock().getWallMillis() + MAX_CLOCK_LEAD_MILLIS) {
+            throw ValidationException.createForParameter(
+                    "Timestamp parameter cannot be greater than the current timestamp");
+        }
+        return wallMillis;
+    }
+
+    private static void checkAllowed(String name, @Nullable Object value, boolean isAllowed) {
+        if (value != null && !isAllowed) {
+            throw ValidationException.createForParameter(name + " should not be passed for this iterator type");
+        }
+    }
+}

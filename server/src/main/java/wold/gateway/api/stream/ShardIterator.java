@@ -1,0 +1,84 @@
+package wold.gateway.api.stream;
+
+import java.util.Base64;
+import java.util.function.Consumer;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
+import wold.gateway.api.ApiError;
+import wold.gateway.api.Call;
+import wold.item.Digest;
+import wold.item.ValidationException;
+import wold.time.TimestampClock;
+import wold.transaction.changelog.RecordPage;
+import wold.transaction.changelog.StreamCursor;
+import wold.transaction.changelog.StreamRequest;
+import wold.transaction.changelog.StreamResult;
+
+/**
+ * A consumer's whole state, so that any node can continue its read.
+ *
+ * @param creationMillis that of the stream, which tells it from another cluster's stream with the same id
+ */
+record ShardIterator(int streamId, long creationMillis, int shard, StreamCursor cursor, long issueTimestamp) {
+    private static final long VALID_MILLIS = 15 * 60_000;
+    private static final int MAX_CHARS = 2048;
+
+    static ShardIterator parseText(String text) {
+        try {
+            var reader = new ByteReader(Base64.getUrlDecoder().decode(text.length() > MAX_CHARS ? "" : text));
+            var iterator = new ShardIterator(
+                    reader.readVarint(),
+                    reader.readVarlong(),
+                    reader.readVarint(),
+                    StreamCursor.readFrom(reader),
+                    reader.readVarlong());
+            if (iterator.formatText().equals(text)) {
+                return iterator;
+            }
+        } catch (IllegalArgumentException | DecodingException _) {
+            // It has the same error as a wrong checksum.
+        }
+        throw new ValidationException("Invalid ShardIterator");
+    }
+
+    String formatText() {
+        ByteWriter writer = cursor.writeTo(new ByteWriter(64)
+                        .writeVarint(streamId)
+                        .writeVarint(creationMillis)
+                        .writeVarint(shard))
+                .writeVarint(issueTimestamp);
+        writer.writeLong(
+                Digest.compute(writer.getArray(), 0, writer.getLength()).high());
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+    }
+
+    boolean isExpired(long nowTimestamp) {
+        return TimestampClock.getElapsedMillis(issueTimestamp, nowTimestamp) > VALID_MILLIS;
+    }
+
+    /** Passes the next records to {@code onPage}, or responds with an error. */
+    void readPage(Call call, int maxRecordCount, int maxBytes, Consumer<RecordPage> onPage) {
+        var request = new StreamRequest.Read(
+                streamId, cursor, maxBytes, call.getContext().catalog().getVersion());
+        call.getContext().database().getStreams().sendRequest(shard, request, result -> {
+            if (!(result instanceof StreamResult.Rows rows)) {
+                // Consumers take ResourceNotFoundException or a missing iterator for the end of the shard.
+                call.sendResponse(ApiError.INTERNAL.toResponse(
+                        "No current replica of shard " + shard + " has answered. Repeat the request"));
+                return;
+            }
+            RecordPage page = RecordPage.decodeRows(rows, cursor, maxRecordCount);
+            if (page == null) {
+                call.sendResponse(ApiError.TRIMMED_DATA_ACCESS.toResponse(
+                        "The operation attempted to read past the oldest stream record in a shard"));
+            } else {
+                onPage.accept(page);
+            }
+        });
+    }
+
+    ShardIterator withCursor(StreamCursor newCursor, long nowTimestamp) {
+        return new ShardIterator(streamId, creationMillis, shard, newCursor, Math.max(issueTimestamp, nowTimestamp));
+    }
+}

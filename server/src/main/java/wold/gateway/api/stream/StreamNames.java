@@ -1,0 +1,97 @@
+package wold.gateway.api.stream;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import wold.gateway.api.Call;
+import wold.item.ShardRanges;
+import wold.item.StreamDefinition;
+import wold.item.ValidationException;
+import wold.transaction.changelog.RecordPosition;
+
+/** The labels, ARNs, shard ids and sequence numbers of the API. */
+public final class StreamNames {
+    private static final DateTimeFormatter LABEL_FORMAT = DateTimeFormatter.ofPattern(
+                    "uuuu-MM-dd'T'HH:mm:ss.SSS", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+    private static final String STREAM_SEPARATOR = "/stream/";
+    private static final int TIMESTAMP_END = 20;
+    private static final int SEQUENCE_NUMBER_DIGITS = 36;
+    private static final long MAX_ORDINAL = 9_999_999_999_999_999L;
+
+    /** The leading 1 keeps the length through a conversion to an integer. A timestamp and an ordinal follow. */
+    private static final Pattern SEQUENCE_NUMBER = Pattern.compile("0{0,4}1([0-8][0-9]{18})([0-9]{16})");
+
+    private StreamNames() {}
+
+    public static String formatLabel(StreamDefinition stream) {
+        return LABEL_FORMAT.format(Instant.ofEpochMilli(stream.creationMillis()));
+    }
+
+    public static String formatArn(Call call, StreamDefinition stream) {
+        return call.getContext().tables().formatArn(stream.table().name()) + STREAM_SEPARATOR + formatLabel(stream);
+    }
+
+    /** Returns the test for the stream that {@code arn} names. */
+    static Predicate<StreamDefinition> parseArn(Call call, String arn) {
+        int separatorIndex = arn.indexOf(STREAM_SEPARATOR, arn.indexOf('/') + 1);
+        if (!arn.startsWith("arn:") || separatorIndex < 0) {
+            throw new ValidationException("Invalid StreamArn: " + arn);
+        }
+        String tableName = call.getContext().tables().resolveName(arn.substring(0, separatorIndex));
+        String label = arn.substring(separatorIndex + STREAM_SEPARATOR.length());
+        return stream ->
+                stream.table().name().equals(tableName) && formatLabel(stream).equals(label);
+    }
+
+    static String formatShardId(StreamDefinition stream, int shard) {
+        return String.format(Locale.ROOT, "shardId-%020d-%08x", stream.creationMillis(), shard);
+    }
+
+    /** Returns -1 unless {@code shardId} names a shard of {@code stream}. */
+    static int parseShardId(StreamDefinition stream, ShardRanges ranges, String shardId) {
+        String digits = shardId.substring(shardId.lastIndexOf('-') + 1);
+        int shard = digits.matches("0[0-9a-f]{7}") ? Integer.parseInt(digits, 16) : -1;
+        return shard >= 0
+                        && shard < ranges.getGroupCount()
+                        && ranges.isDataShard(shard)
+                        && formatShardId(stream, shard).equals(shardId)
+                ? shard
+                : -1;
+    }
+
+    static String formatSequenceNumber(RecordPosition position) {
+        byte[] digits = new byte[SEQUENCE_NUMBER_DIGITS];
+        Arrays.fill(digits, (byte) '0');
+        digits[0] = '1';
+        writeDigits(digits, TIMESTAMP_END, position.timestamp());
+        writeDigits(digits, SEQUENCE_NUMBER_DIGITS, position.ordinal());
+        return new String(digits, StandardCharsets.ISO_8859_1);
+    }
+
+    /** Returns a number that no record of the disabled {@code stream} exceeds. */
+    static String formatEndingSequenceNumber(StreamDefinition stream) {
+        return formatSequenceNumber(new RecordPosition(stream.bounds().lastTimestamp(), MAX_ORDINAL));
+    }
+
+    static RecordPosition parseSequenceNumber(String text) {
+        Matcher matcher = SEQUENCE_NUMBER.matcher(text);
+        if (!matcher.matches()) {
+            throw ValidationException.createForParameter("Invalid SequenceNumber: " + text);
+        }
+        return new RecordPosition(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
+    }
+
+    private static void writeDigits(byte[] digits, int endIndex, long value) {
+        int index = endIndex;
+        for (long remainder = value; remainder > 0; remainder /= 10) {
+            digits[--index] = (byte) ('0' + remainder % 10);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package wold.transaction.changelog;
+
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.CommandCodec;
+
+/** What a node asks of one shard of a stream. */
+public sealed interface StreamRequest {
+    /** The leader appends {@code command} with a timestamp above the given one. Answered with Changed. */
+    record Change(Command.SetStream command) implements StreamRequest {}
+
+    /**
+     * Reads rows until they have {@code maxBytes}. For 0, it asks the leader for the last position only. Answered with Rows.
+     *
+     * @param mapVersion that of the cluster map that has authorized the read
+     */
+    record Read(int streamId, StreamCursor cursor, int maxBytes, long mapVersion) implements StreamRequest {}
+
+    default boolean needsLeader() {
+        return !(this instanceof Read read) || read.maxBytes == 0;
+    }
+
+    default void writeTo(ByteWriter writer) {
+        switch (this) {
+            case Change change -> CommandCodec.writeSetStream(writer.writeBoolean(true), change.command);
+            case Read read ->
+                read.cursor
+                        .writeTo(writer.writeBoolean(false).writeVarint(read.streamId))
+                        .writeVarint(read.maxBytes)
+                        .writeVarint(read.mapVersion);
+        }
+    }
+
+    static StreamRequest readFrom(ByteReader reader) {
+        return reader.readBoolean()
+                ? new Change(CommandCodec.readSetStream(reader))
+                : new Read(
+                        reader.readVarint(), StreamCursor.readFrom(reader), reader.readVarint(), reader.readVarlong());
+    }
+}

@@ -1,0 +1,62 @@
+package wold.transaction.changelog;
+
+import java.util.List;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.transaction.protocol.FieldCodec;
+
+/** The answer to a {@link StreamRequest}. */
+public sealed interface StreamResult {
+    /** The shard has opened or closed the stream at {@code changeTimestamp}. Its earlier votes are resolved, at or below {@code lastTimestamp}. */
+    record Changed(long changeTimestamp, long lastTimestamp) implements StreamResult {}
+
+    /**
+     * Consecutive {@code values} of {@link AppliedStreams}, and the replica's state when it read them.
+     *
+     * @param resolvedTimestamp every record after {@code lastPosition} has a higher commit timestamp
+     * @param isClosed whether no record will follow {@code lastPosition}
+     */
+    record Rows(List<byte[]> values, RecordPosition lastPosition, long resolvedTimestamp, boolean isClosed)
+            implements StreamResult {}
+
+    /** {@code leaderId} is a node to ask instead, or {@code PeerStatus.NO_NODE}. */
+    record Unavailable(int leaderId) implements StreamResult {}
+
+    /** The first byte of the encoding. */
+    enum Type {
+        CHANGED,
+        ROWS,
+        UNAVAILABLE
+    }
+
+    default void writeTo(ByteWriter writer) {
+        switch (this) {
+            case Changed changed ->
+                writer.writeByte(Type.CHANGED.ordinal())
+                        .writeLong(changed.changeTimestamp)
+                        .writeLong(changed.lastTimestamp);
+            case Rows rows -> {
+                FieldCodec.writeList(writer.writeByte(Type.ROWS.ordinal()), rows.values, ByteWriter::writeBytes);
+                rows.lastPosition
+                        .writeTo(writer)
+                        .writeLong(rows.resolvedTimestamp)
+                        .writeBoolean(rows.isClosed);
+            }
+            case Unavailable unavailable ->
+                writer.writeByte(Type.UNAVAILABLE.ordinal()).writeInt(unavailable.leaderId);
+        }
+    }
+
+    static StreamResult readFrom(ByteReader reader) {
+        return switch (reader.readEnum(Type.values())) {
+            case CHANGED -> new Changed(reader.readLong(), reader.readLong());
+            case ROWS ->
+                new Rows(
+                        FieldCodec.readList(reader, ByteReader::readBytes),
+                        RecordPosition.readFrom(reader),
+                        reader.readLong(),
+                        reader.readBoolean());
+            case UNAVAILABLE -> new Unavailable(reader.readInt());
+        };
+    }
+}

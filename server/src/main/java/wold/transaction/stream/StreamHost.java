@@ -1,0 +1,106 @@
+package wold.transaction.stream;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.load.BackgroundQueue;
+import wold.runtime.MessageHandler;
+import wold.runtime.Outbox;
+import wold.runtime.PeerStatus;
+import wold.time.TimerWheel;
+import wold.transaction.backup.SnapshotHost.LocalReplica;
+import wold.transaction.changelog.StreamRequest;
+import wold.transaction.changelog.StreamResult;
+import wold.transaction.changelog.StreamShards;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.Command;
+import wold.transaction.replica.ShardLeader;
+
+/** The stream protocol on one loop: it answers requests for the loop's replicas, and owns its gateway's router. */
+public final class StreamHost implements MessageHandler {
+    public static final int REQUEST_TYPE = 76;
+    public static final int REPLY_TYPE = 77;
+
+    private static final int RESOLUTION_POLL_MILLIS = 10;
+
+    private final TimerWheel timers;
+    private final Outbox outbox;
+    private final IntFunction<@Nullable LocalReplica> findReplica;
+    private final StreamRouter router;
+    private final StreamReader reader;
+
+    public StreamHost(
+            TimerWheel timers,
+            Outbox outbox,
+            StreamRouter router,
+            BackgroundQueue backgroundQueue,
+            IntFunction<@Nullable LocalReplica> findReplica) {
+        this.timers = timers;
+        this.outbox = outbox;
+        this.findReplica = findReplica;
+        this.router = router;
+        reader = new StreamReader(timers, backgroundQueue, findReplica, router::getTimestamp);
+    }
+
+    public StreamShards getRouter() {
+        return router;
+    }
+
+    @Override
+    public void handleMessage(int senderId, int address, int type, ByteReader body) {
+        long requestId = body.readLong();
+        if (type == REPLY_TYPE) {
+            router.completeAttempt(requestId, StreamResult.readFrom(body));
+            return;
+        }
+        int loopIndex = body.readVarint();
+        Consumer<StreamResult> sendReply = result -> {
+            result.writeTo(outbox.beginMessage(senderId, loopIndex, REPLY_TYPE).writeLong(requestId));
+            outbox.endMessage();
+        };
+        long deadlineMillis = timers.getNowMillis() + StreamRouter.ATTEMPT_TIMEOUT_MILLIS;
+        StreamRequest request = StreamRequest.readFrom(body);
+        LocalReplica replica = findReplica.apply(address);
+        if (replica == null || (request.needsLeader() && replica.getLeader() == null)) {
+            sendReply.accept(
+                    new StreamResult.Unavailable(replica == null ? PeerStatus.NO_NODE : replica.getLeaderId()));
+            return;
+        }
+        switch (request) {
+            case StreamRequest.Change change -> changeStream(replica, change.command(), deadlineMillis, sendReply);
+            case StreamRequest.Read read -> {
+                var caller = new Caller(senderId, loopIndex, requestId, 0, deadlineMillis, 0, read.mapVersion());
+                Runnable submitRead = () -> reader.submitRead(address, caller, read, sendReply);
+                if (replica.requestApply()) {
+                    timers.scheduleTask(0, submitRead);
+                } else {
+                    submitRead.run();
+                }
+            }
+        }
+    }
+
+    /** Replies once every earlier vote is resolved. */
+    private void changeStream(
+            LocalReplica replica, Command.SetStream requested, long deadlineMillis, Consumer<StreamResult> sendReply) {
+        ShardLeader leader = Objects.requireNonNull(replica.getLeader());
+        leader.timestamps.advanceTo(requested.timestamp());
+        Command.SetStream command = requested.withTimestamp(leader.timestamps.assignTimestamp());
+        leader.appendCommand(command, true);
+        long changeTimestamp = leader.setStream(command).timestamp();
+        timers.repeatUntil(RESOLUTION_POLL_MILLIS, () -> {
+            if (!leader.isServing() || timers.getNowMillis() > deadlineMillis) {
+                return true;
+            }
+            if (leader.state.computeResolvedTimestamp() < command.timestamp()) {
+                replica.requestApply();
+                return false;
+            }
+            sendReply.accept(new StreamResult.Changed(
+                    changeTimestamp, leader.state.getTimestamps().getLastTimestamp()));
+            return true;
+        });
+    }
+}

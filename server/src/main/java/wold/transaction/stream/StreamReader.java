@@ -1,0 +1,124 @@
+package wold.transaction.stream;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import wold.load.BackgroundQueue;
+import wold.runtime.KeyRange;
+import wold.runtime.PeerStatus;
+import wold.runtime.Row;
+import wold.runtime.SeriesKeys;
+import wold.time.TimerWheel;
+import wold.time.TimestampClock;
+import wold.transaction.backup.SnapshotHost.LocalReplica;
+import wold.transaction.changelog.RecordPosition;
+import wold.transaction.changelog.StreamCursor;
+import wold.transaction.changelog.StreamRequest;
+import wold.transaction.changelog.StreamResult;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.Command;
+import wold.transaction.read.ScanQueue;
+import wold.transaction.replica.AppliedTimestamps;
+import wold.transaction.replica.ShardState;
+
+/** Reads the rows of streams from a loop's replicas, in any role. It keeps nothing about a consumer between its requests. */
+final class StreamReader {
+    private static final int MAX_ACTIVE_SCAN_COUNT = 8;
+
+    /** A follower that is further behind, and has no record for the cursor, refers to its leader. */
+    private static final long MAX_FOLLOWER_LAG_MILLIS = 3_000;
+
+    private static final int MAX_BACKGROUND_WAIT_MILLIS = 50;
+
+    /** Covers the difference between the wall clocks of a shard's leaders. */
+    private static final long WALL_CLOCK_MARGIN_MILLIS = 10_000;
+
+    private final TimerWheel timers;
+    private final IntFunction<@Nullable LocalReplica> findReplica;
+    private final LongSupplier getTimestamp;
+    private final ScanQueue scans;
+    private final BackgroundQueue backgroundQueue;
+
+    StreamReader(
+            TimerWheel timers,
+            BackgroundQueue backgroundQueue,
+            IntFunction<@Nullable LocalReplica> findReplica,
+            LongSupplier getTimestamp) {
+        this.timers = timers;
+        this.findReplica = findReplica;
+        this.getTimestamp = getTimestamp;
+        scans = new ScanQueue(timers, MAX_ACTIVE_SCAN_COUNT);
+        this.backgroundQueue = backgroundQueue;
+    }
+
+    void submitRead(int shard, Caller caller, StreamRequest.Read read, Consumer<StreamResult> sendReply) {
+        backgroundQueue.submitTask(
+                MAX_BACKGROUND_WAIT_MILLIS,
+                () -> scans.submitScan(caller, freeSlot -> {
+                    if (timers.getNowMillis() > caller.deadlineMillis()) {
+                        freeSlot.run();
+                    } else {
+                        readRows(findReplica.apply(shard), read, sendReply.andThen(_ -> freeSlot.run()));
+                    }
+                }));
+    }
+
+    private void readRows(@Nullable LocalReplica replica, StreamRequest.Read read, Consumer<StreamResult> sendReply) {
+        if (replica == null || replica.isObsolete()) {
+            sendReply.accept(new StreamResult.Unavailable(PeerStatus.NO_NODE));
+            return;
+        }
+        ShardState state = replica.getState();
+        Command.SetStream stream = state.getStreams().getStates().findState(read.streamId());
+        RecordPosition lastPosition = state.getStreams().getLastPosition(read.streamId());
+        boolean hasRecords = lastPosition.isAfter(read.cursor().position());
+        if (stream == null
+                || read.mapVersion() < state.getMinMapVersion()
+                || (!hasRecords && isLaggingFollower(replica))) {
+            sendReply.accept(new StreamResult.Unavailable(replica.getLeaderId()));
+            return;
+        }
+        long endTimestamp = stream.isOpen() ? Long.MAX_VALUE : stream.timestamp();
+        long resolvedTimestamp = Math.min(state.computeResolvedTimestamp(), endTimestamp);
+        Consumer<List<Row>> sendRows = rows -> {
+            rows.forEach(row -> backgroundQueue.chargeBytes(row.value().length));
+            sendReply.accept(new StreamResult.Rows(
+                    rows.stream().map(Row::value).toList(),
+                    lastPosition,
+                    resolvedTimestamp,
+                    resolvedTimestamp == endTimestamp));
+        };
+        if (!hasRecords || read.maxBytes() == 0) {
+            sendRows.accept(List.of());
+            return;
+        }
+        RecordPosition start = findStart(state.getTimestamps(), read.cursor());
+        var range = new KeyRange(
+                SeriesKeys.createKey(read.streamId(), start.timestamp(), start.ordinal() + 1),
+                SeriesKeys.createKey(read.streamId() + 1, 0, 0));
+        state.getStore().scan(range, false, Integer.MAX_VALUE, read.maxBytes(), sendRows);
+    }
+
+    private boolean isLaggingFollower(LocalReplica replica) {
+        return replica.getLeader() == null
+                && (getTimestamp.getAsLong()
+                                        - replica.getState().getTimestamps().getLastTimestamp())
+                                / 1_000
+                        > MAX_FOLLOWER_LAG_MILLIS;
+    }
+
+    /** Converts a wall time to a position before it. Timestamps omit downtime, which only makes that position earlier. */
+    private static RecordPosition findStart(AppliedTimestamps timestamps, StreamCursor cursor) {
+        if (!cursor.skipsExpired() || cursor.minWallMillis() == 0) {
+            return cursor.position();
+        }
+        long lastTimestamp = timestamps.getLastTimestamp();
+        long ageMillis = Math.max(0, timestamps.getWallMillis(lastTimestamp) - cursor.minWallMillis())
+                + WALL_CLOCK_MARGIN_MILLIS;
+        return ageMillis >= TimestampClock.getElapsedMillis(0, lastTimestamp)
+                ? RecordPosition.START
+                : new RecordPosition(lastTimestamp - ageMillis * 1_000, 0);
+    }
+}
