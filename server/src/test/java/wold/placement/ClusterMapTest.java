@@ -1,7 +1,6 @@
 package wold.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wold.routing.Topologies.createMember;
 import static wold.routing.Topologies.createTopology;
 
@@ -90,8 +89,19 @@ class ClusterMapTest {
     @Test
     void rejectsDamagedEncoding() {
         byte[] encoded = ClusterMapCodec.encode(map);
-        encoded[encoded.length / 2] ^= 1;
-        assertThatThrownBy(() -> ClusterMapCodec.decode(encoded)).isInstanceOf(DecodingException.class);
+        int rejectedCount = 0;
+        for (int index = 0; index < encoded.length; index++) {
+            byte[] damaged = encoded.clone();
+            damaged[index] ^= 1;
+            try {
+                // A gzip header has bytes without a meaning.
+                assertThat(ClusterMapCodec.encode(ClusterMapCodec.decode(damaged)))
+                        .isEqualTo(encoded);
+            } catch (DecodingException _) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isGreaterThan(encoded.length * 3 / 4);
     }
 
     @Test

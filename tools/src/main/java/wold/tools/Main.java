@@ -20,6 +20,7 @@ import wold.tools.command.RollbackCommand;
 import wold.tools.command.ServerCommand;
 import wold.tools.command.SiteCommand;
 import wold.tools.command.StatusPageCommand;
+import wold.tools.command.StreamCommand;
 import wold.tools.command.TableCommand;
 import wold.tools.command.TransactionCommand;
 import wold.tools.encryption.EncryptionCommand;
@@ -54,6 +55,7 @@ public final class Main {
             SiteCommand.class,
             TableCommand.class,
             TransactionCommand.class,
+            StreamCommand.class,
             KeyCommand.class,
             EncryptionCommand.class,
             PurgeCommand.class,

@@ -12,7 +12,8 @@ import wold.time.TimestampClock;
  * @param resolvedTimestamp every record after {@code nextCursor} has a higher commit timestamp
  * @param isLast whether no record will follow
  */
-public record RecordPage(List<ChangeRecord> records, StreamCursor nextCursor, long resolvedTimestamp, boolean isLast) {
+public record RecordPage(
+        List<ChangeRecord> records, StreamCursor nextCursor, long resolvedTimestamp, boolean hasMore, boolean isLast) {
     /** Returns null if the record that follows {@code cursor} has expired, unless the cursor allows that. */
     public static @Nullable RecordPage decodeRows(StreamResult.Rows rows, StreamCursor cursor, int maxRecordCount) {
         List<ChangeRecord> records = new ArrayList<>();
@@ -51,6 +52,7 @@ public record RecordPage(List<ChangeRecord> records, StreamCursor nextCursor, lo
                 records,
                 new StreamCursor(position, false, minWallMillis),
                 isAtEnd ? rows.resolvedTimestamp() : resolvedTimestamp,
+                !isAtEnd,
                 isAtEnd && rows.isClosed());
     }
 }

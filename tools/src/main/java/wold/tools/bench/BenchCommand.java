@@ -56,6 +56,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the report as one JSON object.")
     private boolean json;
 
+    @Option(
+            names = "--streams",
+            description =
+                    "Enable the streams of the accounts and events, consume them, and compare them with the tables.")
+    private boolean hasStreams;
+
     @Spec
     private CommandSpec spec;
 
@@ -76,6 +82,12 @@ public final class BenchCommand implements Callable<Integer> {
     private int runBenchmark(PrintWriter output, ProgressPrinter progress) throws IOException {
         LoadPlan plan = workload.createPlan(generator.clientKind, generator.phaseEndSeconds);
         generator.checkOptions();
+        if (hasStreams
+                && (generator.getGenerator().count() > 1
+                        || workload.variant == Variant.OPERATIONS
+                        || workload.hotReaderCount > 0)) {
+            throw new BenchException("--streams runs on one generator, without hot readers or --variant operations");
+        }
         if (workload.variant == Variant.OPERATIONS && generator.getGenerator().count() > 1) {
             throw new BenchException("--variant operations runs on one generator");
         }
@@ -101,7 +113,9 @@ public final class BenchCommand implements Callable<Integer> {
             int readerCount = isOperations && workload.hotReaderCount == 0
                     ? HotReaders.DEFAULT_CLIENT_COUNT
                     : workload.hotReaderCount;
-            RunResult result = readerCount > 0 ? run.runWithHotReaders(report, readerCount) : run.runPurchases();
+            RunResult result = readerCount > 0
+                    ? run.runWithHotReaders(report, readerCount)
+                    : hasStreams ? run.runWithStreams(report, cluster.readFile()) : run.runPurchases();
             if (generator.getGenerator().index() > 0) {
                 progress.printLine("bench: finished; generator 0 prints the audit and the figures");
                 return 0;

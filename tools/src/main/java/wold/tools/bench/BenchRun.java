@@ -7,9 +7,11 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import wold.item.ConflictMode;
 import wold.tools.bench.audit.Audit;
 import wold.tools.bench.audit.AuditScanner;
+import wold.tools.bench.audit.StreamAudit;
 import wold.tools.bench.driver.LoadPlan;
 import wold.tools.bench.driver.LoadRun;
 import wold.tools.bench.http.BlockingClient;
@@ -20,6 +22,7 @@ import wold.tools.bench.report.Report;
 import wold.tools.bench.report.ResourceUsage;
 import wold.tools.bench.report.RunResult;
 import wold.tools.bench.workload.Schedule;
+import wold.tools.cluster.ClusterFile;
 
 /** The phases of one generator's run: load, common start, purchases, audit scan, exchange of results. */
 final class BenchRun {
@@ -35,6 +38,7 @@ final class BenchRun {
     private final Rendezvous rendezvous;
     private final Loader loader;
     private long startWallMillis;
+    private @Nullable StreamAudit streamAudit;
 
     BenchRun(Target target, LoadPlan plan, GeneratorOptions options, ProgressPrinter progress) {
         this.target = target;
@@ -73,6 +77,19 @@ final class BenchRun {
         });
     }
 
+    /** Runs the purchases beside a consumer of their streams, whose figures it adds to {@code report}. */
+    RunResult runWithStreams(Report report, ClusterFile cluster) {
+        try (var audit = new StreamAudit(cluster, plan.dataset())) {
+            streamAudit = audit;
+            RunResult result = runPurchases();
+            audit.addFigures(report);
+            return result;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new BenchException("interrupted while opening the streams", e);
+        }
+    }
+
     long getStartWallMillis() {
         return startWallMillis;
     }
@@ -81,6 +98,10 @@ final class BenchRun {
     private RunResult runPhases(Supplier<Runnable> sideLoad) {
         try {
             int runTag = agreeOnStart();
+            if (streamAudit != null) {
+                streamAudit.startConsumer(
+                        runTag, startWallMillis + plan.schedule().warmupMillis());
+            }
             RunResult result = rendezvous.gatherResults("measurements", generateLoad(runTag, sideLoad));
             if (generator.index() == 0 && generator.count() > 1) {
                 // The scan of a large cluster can fail, and these figures would be lost with it.
@@ -100,10 +121,16 @@ final class BenchRun {
         try (ShardClients shards = target.connectToReplicas(ShardClients.Role.LEADER);
                 ProgressPrinter.Step step = progress.startStep("scan")) {
             int concurrency = Math.ceilDiv(options.loadConcurrency, 8);
+            if (streamAudit != null) {
+                streamAudit.awaitConsumer();
+            }
+            Audit scanned =
+                    AuditScanner.scanTables(shards, plan.dataset(), runTag, concurrency, step::addItems, streamAudit);
+            if (streamAudit != null) {
+                streamAudit.compareScan(scanned);
+            }
             return new RunResult(
-                    Measurements.createEmpty(target.listSites().size()),
-                    AuditScanner.scanTables(shards, plan.dataset(), runTag, concurrency, step::addItems),
-                    new ResourceUsage(Map.of(), 0, 0, 0));
+                    Measurements.createEmpty(target.listSites().size()), scanned, new ResourceUsage(Map.of(), 0, 0, 0));
         }
     }
 

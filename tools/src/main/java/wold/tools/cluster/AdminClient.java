@@ -16,6 +16,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,8 +27,11 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import wold.client.stream.StreamConnection;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
 import wold.node.admin.OperatorApi;
@@ -100,6 +104,26 @@ public final class AdminClient implements AutoCloseable {
             builder.sslContext(createTlsContext(Path.of(file.caFile())));
         }
         http = builder.build();
+    }
+
+    /** The connection prefers the nodes of {@code site}, and is valid until this client is closed. */
+    public StreamConnection connectToStreams(String site) {
+        if (!file.listSites().contains(site)) {
+            throw new CommandException("unknown site \"" + site + "\"; expected one of " + file.listSites());
+        }
+        List<List<URI>> endpointsBySite = file.listSites().stream()
+                .sorted(Comparator.comparing(name -> !name.equals(site)))
+                .map(name -> file.nodes().stream()
+                        .filter(node -> node.site().equals(name))
+                        .map(node -> URI.create(node.endpoint()))
+                        .toList())
+                .toList();
+        return new StreamConnection(
+                endpointsBySite,
+                file.region(),
+                StaticCredentialsProvider.create(
+                        AwsBasicCredentials.create(file.accessKeyId(), file.secretAccessKey())),
+                http);
     }
 
     public ClusterFile getClusterFile() {

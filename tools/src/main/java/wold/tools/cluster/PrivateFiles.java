@@ -10,11 +10,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Files and directories that only their owner can read. */
-final class PrivateFiles {
+public final class PrivateFiles {
     private PrivateFiles() {}
 
     /** Replaces {@code file} atomically, creating its directory if needed. */
-    static void writeText(Path file, String text) {
+    public static void writeText(Path file, String text) {
         try {
             Path directory = Files.createDirectories(
                     file.toAbsolutePath().resolveSibling("").normalize(),

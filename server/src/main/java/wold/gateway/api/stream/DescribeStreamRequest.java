@@ -81,8 +81,12 @@ public final class DescribeStreamRequest implements Runnable {
                 .writeNumberProperty(
                         "RetentionSeconds",
                         call.getContext().catalog().getStreams().retentionSeconds());
-        writeBound(json, "StartTimestamp", stream.bounds().startTimestamp());
-        writeBound(json, "EndTimestamp", stream.bounds().endTimestamp());
+        writeTimestamp(
+                json,
+                "CurrentTimestamp",
+                call.getContext().database().getStreams().getTimestamp());
+        writeTimestamp(json, "StartTimestamp", stream.bounds().startTimestamp());
+        writeTimestamp(json, "EndTimestamp", stream.bounds().endTimestamp());
         json.writeArrayPropertyStart("KeySchema");
         writeKey(json, stream.table().partitionKey(), "HASH");
         writeKey(json, stream.table().sortKey(), "RANGE");
@@ -121,7 +125,7 @@ public final class DescribeStreamRequest implements Runnable {
         }
     }
 
-    private static void writeBound(JsonGenerator json, String name, long timestamp) {
+    private static void writeTimestamp(JsonGenerator json, String name, long timestamp) {
         if (timestamp != Long.MAX_VALUE) {
             json.writeStringProperty(name, Long.toString(timestamp));
         }

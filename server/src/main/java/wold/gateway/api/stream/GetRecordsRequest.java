@@ -50,6 +50,8 @@ public final class GetRecordsRequest implements Runnable {
                 .filter(found -> found.creationMillis() == iterator.creationMillis()
                         && iterator.shard() < ranges.getGroupCount())
                 .orElseThrow(GetShardIteratorRequest::createMissingStreamError);
+        // Any key can present an iterator, so its table is checked like a named one.
+        call.getContext().tables().resolveName(stream.table().name());
     }
 
     @Override
@@ -70,7 +72,9 @@ public final class GetRecordsRequest implements Runnable {
                 json, stream, iterator.shard(), call.getContext().tables().getRegion());
         json.writeArrayPropertyStart("Records");
         page.records().forEach(writer::writeRecord);
-        json.writeEndArray().writeStringProperty("ResolvedTimestamp", Long.toString(page.resolvedTimestamp()));
+        json.writeEndArray()
+                .writeStringProperty("ResolvedTimestamp", Long.toString(page.resolvedTimestamp()))
+                .writeBooleanProperty("HasMoreRecords", page.hasMore());
         // A shard ends only once DescribeStream reports that too.
         if (!page.isLast() || stream.state() != StreamDefinition.State.DISABLED) {
             json.writeStringProperty(

@@ -35,7 +35,8 @@ record StreamSpecification(@Nullable StreamView view) {
             return new StreamSpecification(null);
         }
         if (viewOffset < 0) {
-            throw ValidationException.createForParameter("StreamViewType is required when StreamEnabled is true");
+            throw ValidationException.createForParameter(
+                    "StreamSpecification.StreamViewType is required when StreamEnabled is true");
         }
         // Terraform sends an empty view with a disabled stream, so it is validated only now.
         int endOffset = json.getPosition();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.tools.bench.Parallel;
 import wold.tools.bench.ShardClients;
@@ -24,7 +25,12 @@ public final class AuditScanner {
 
     /** {@code progress} receives the item count of each segment, from any thread. */
     public static Audit scanTables(
-            ShardClients shards, Dataset dataset, int runTag, int concurrency, LongConsumer progress) {
+            ShardClients shards,
+            Dataset dataset,
+            int runTag,
+            int concurrency,
+            LongConsumer progress,
+            @Nullable StreamAudit streamAudit) {
         List<Dataset.Table> tables = dataset.listTables();
         List<Integer> ownedShards = shards.getOwnedShards();
         int segmentsPerShard = Math.ceilDiv(MIN_SEGMENT_COUNT, shards.getShardCount());
@@ -55,6 +61,7 @@ public final class AuditScanner {
             }
             Audit audit = Audit.createEmpty();
             var reader = new PageReader(audit, dataset, runTag);
+            reader.streamAudit = streamAudit;
             JsonNode lastKey;
             do {
                 lastKey = reader.readPage(shards.getClient(shard)

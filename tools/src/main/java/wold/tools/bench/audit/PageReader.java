@@ -21,6 +21,11 @@ public final class PageReader {
     private final Dataset dataset;
     private final KeyType keyType;
     private final int runTag;
+
+    /** Also receives the balances. */
+    @Nullable
+    StreamAudit streamAudit;
+
     private final Map<String, String> item = new HashMap<>();
 
     public PageReader(Audit audit, Dataset dataset, int runTag) {
@@ -52,13 +57,7 @@ public final class PageReader {
     private void readItems(JsonParser parser) {
         while (parser.nextToken() == JsonToken.START_OBJECT) {
             item.clear();
-            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-                parser.nextToken();
-                parser.nextName();
-                parser.nextToken();
-                item.put(name, parser.getString());
-                parser.skipChildren().nextToken();
-            }
+            readItem(parser, item);
             try {
                 recordItem();
             } catch (IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException e) {
@@ -67,11 +66,30 @@ public final class PageReader {
         }
     }
 
+    static void readItem(JsonParser parser, Map<String, String> item) {
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            parser.nextName();
+            parser.nextToken();
+            item.put(name, parser.getString());
+            parser.skipChildren().nextToken();
+        }
+    }
+
+    void recordItem(Map<String, String> attributes) {
+        item.clear();
+        item.putAll(attributes);
+        recordItem();
+    }
+
     private void recordItem() {
         if (item.containsKey("event_id")) {
             recordEvent();
         } else if (item.containsKey("member_id")) {
             audit.recordAccount(getId("member_id"), getNumber("balance"));
+            if (streamAudit != null) {
+                streamAudit.compareBalance(getId("member_id"), getNumber("balance"));
+            }
         } else if (item.containsKey("status")) {
             audit.recordMerchant(getId("merchant_id"), getText("status"));
         } else {

@@ -1,0 +1,45 @@
+package wold.client.stream;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+
+/** Reads one shard's pages from a commit timestamp on, and replaces an iterator that has expired. One thread at a time calls it. */
+final class ShardCursor {
+    private final TableStream stream;
+    private final String shardId;
+    private final long startTimestamp;
+    private @Nullable String iterator;
+    private @Nullable StreamRecord lastRecord;
+
+    ShardCursor(TableStream stream, String shardId, long startTimestamp) {
+        this.stream = stream;
+        this.shardId = shardId;
+        this.startTimestamp = startTimestamp;
+    }
+
+    ShardPage readPage(int limit) throws InterruptedException {
+        ShardPage page;
+        try {
+            page = stream.readPage(iterator == null ? createIterator() : iterator, limit);
+        } catch (AwsServiceException e) {
+            if (!"ExpiredIteratorException".equals(e.awsErrorDetails().errorCode())) {
+                throw e;
+            }
+            page = stream.readPage(createIterator(), limit);
+        }
+        iterator = page.nextIterator();
+        lastRecord = page.records().isEmpty()
+                ? lastRecord
+                : page.records().get(page.records().size() - 1);
+        return page;
+    }
+
+    private String createIterator() throws InterruptedException {
+        return lastRecord == null
+                ? stream.createIterator(
+                        shardId, "AT_COMMIT_TIMESTAMP", Map.of("CommitTimestamp", Long.toString(startTimestamp)))
+                : stream.createIterator(
+                        shardId, "AFTER_SEQUENCE_NUMBER", Map.of("SequenceNumber", lastRecord.getSequenceNumber()));
+    }
+}

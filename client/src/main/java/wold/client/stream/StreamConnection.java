@@ -1,0 +1,168 @@
+package wold.client.stream;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongFunction;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.protocols.jsoncore.JsonNode;
+import software.amazon.awssdk.protocols.jsoncore.JsonWriter;
+import software.amazon.awssdk.services.dynamodb.model.DynamoDbException;
+
+/** Sends the requests of a {@link TransactionReader}. The SDK's own client would discard the members that DynamoDB lacks. Thread-safe. */
+public final class StreamConnection {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration RETRY_PERIOD = Duration.ofSeconds(60);
+    private static final Duration AVOIDANCE = Duration.ofSeconds(10);
+    private static final int MAX_RETRY_DELAY_MILLIS = 500;
+
+    private final List<List<URI>> endpointsBySite;
+    private final String region;
+    private final AwsCredentialsProvider credentials;
+    private final HttpClient httpClient;
+    private final Map<URI, Long> failureNanosByEndpoint = new ConcurrentHashMap<>();
+
+    /** {@code endpointsBySite} has the nodes of each site, the caller's own site first. */
+    public StreamConnection(
+            List<List<URI>> endpointsBySite, String region, AwsCredentialsProvider credentials, HttpClient httpClient) {
+        if (endpointsBySite.stream().allMatch(List::isEmpty)) {
+            throw new IllegalArgumentException("endpointsBySite has no endpoint");
+        }
+        this.endpointsBySite = endpointsBySite;
+        this.region = region;
+        this.credentials = credentials;
+        this.httpClient = httpClient;
+    }
+
+    /** Each of {@code members} is a string or an integer. Throws the last error after the retry period. */
+    byte[] callOperation(String operation, Map<String, ?> members) throws InterruptedException {
+        JsonWriter json = JsonWriter.create().writeStartObject();
+        members.forEach((name, value) -> {
+            if (value instanceof Integer number) {
+                json.writeFieldName(name).writeValue(number.intValue());
+            } else {
+                json.writeFieldName(name).writeValue(String.valueOf(value));
+            }
+        });
+        byte[] body = json.writeEndObject().getBytes();
+        long startNanos = System.nanoTime();
+        for (int maxDelayMillis = 20; ; maxDelayMillis = Math.min(2 * maxDelayMillis, MAX_RETRY_DELAY_MILLIS)) {
+            URI endpoint = selectEndpoint();
+            try {
+                return sendRequest(endpoint, operation, body);
+            } catch (SdkException e) {
+                boolean isFinal = e instanceof AwsServiceException error
+                        && error.statusCode() < 500
+                        && !error.isThrottlingException();
+                if (isFinal || System.nanoTime() - startNanos > RETRY_PERIOD.toNanos()) {
+                    throw e;
+                }
+            }
+            failureNanosByEndpoint.put(endpoint, System.nanoTime());
+            Thread.sleep(ThreadLocalRandom.current().nextInt(maxDelayMillis));
+        }
+    }
+
+    /** Returns a node of the nearest site without a recent failure, or else the node whose failure is the oldest. */
+    private URI selectEndpoint() {
+        long nowNanos = System.nanoTime();
+        ToLongFunction<URI> failureAgeNanos =
+                endpoint -> nowNanos - failureNanosByEndpoint.getOrDefault(endpoint, nowNanos - AVOIDANCE.toNanos());
+        for (List<URI> site : endpointsBySite) {
+            List<URI> healthy = site.stream()
+                    .filter(endpoint -> failureAgeNanos.applyAsLong(endpoint) >= AVOIDANCE.toNanos())
+                    .toList();
+            if (!healthy.isEmpty()) {
+                return healthy.get(ThreadLocalRandom.current().nextInt(healthy.size()));
+            }
+        }
+        return endpointsBySite.stream()
+                .flatMap(List::stream)
+                .max(Comparator.comparingLong(failureAgeNanos))
+                .orElseThrow();
+    }
+
+    private byte[] sendRequest(URI endpoint, String operation, byte[] body) throws InterruptedException {
+        CompletableFuture<HttpResponse<byte[]>> future =
+                httpClient.sendAsync(signRequest(endpoint, operation, body), HttpResponse.BodyHandlers.ofByteArray());
+        try {
+            HttpResponse<byte[]> response = future.get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            if (response.statusCode() != 200) {
+                throw createError(response);
+            }
+            return response.body();
+        } catch (ExecutionException | TimeoutException e) {
+            throw SdkClientException.create(operation + " at " + endpoint + " failed: " + e, e);
+        } finally {
+            future.cancel(true);
+        }
+    }
+
+    private HttpRequest signRequest(URI endpoint, String operation, byte[] body) {
+        SdkHttpRequest unsigned = SdkHttpRequest.builder()
+                .method(SdkHttpMethod.POST)
+                .uri(endpoint)
+                .putHeader("Content-Type", "application/x-amz-json-1.0")
+                .putHeader("X-Amz-Target", "DynamoDBStreams_20120810." + operation)
+                .build();
+        HttpRequest.Builder builder = HttpRequest.newBuilder(endpoint)
+                .version(HttpClient.Version.HTTP_1_1)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        AwsV4HttpSigner.create()
+                .sign(signing -> signing.identity(credentials.resolveCredentials())
+                        .request(unsigned)
+                        .payload(ContentStreamProvider.fromByteArray(body))
+                        .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "dynamodb")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, region))
+                .request()
+                .forEachHeader((name, values) -> {
+                    if (!name.equalsIgnoreCase("Host") && !name.equalsIgnoreCase("Content-Length")) {
+                        builder.header(name, String.join(",", values));
+                    }
+                });
+        return builder.build();
+    }
+
+    private static AwsServiceException createError(HttpResponse<byte[]> response) {
+        String text = new String(response.body(), StandardCharsets.UTF_8);
+        // A proxy's error need not be JSON.
+        Optional<JsonNode> error =
+                text.startsWith("{") ? Optional.of(JsonNode.parser().parse(text)) : Optional.empty();
+        String type =
+                error.flatMap(node -> node.field("__type")).map(JsonNode::text).orElse("");
+        String message = error.flatMap(node -> node.field("message").or(() -> node.field("Message")))
+                .map(JsonNode::text)
+                .orElse(text);
+        return DynamoDbException.builder()
+                .statusCode(response.statusCode())
+                .message(message)
+                .awsErrorDetails(AwsErrorDetails.builder()
+                        .serviceName("DynamoDbStreams")
+                        .errorCode(type.substring(type.indexOf('#') + 1))
+                        .errorMessage(message)
+                        .build())
+                .build();
+    }
+}

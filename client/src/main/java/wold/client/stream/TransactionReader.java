@@ -1,0 +1,266 @@
+package wold.client.stream;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
+
+/**
+ * Delivers the whole transactions of some tables in timestamp order. Background threads read all shards, and a transaction is complete once
+ * every shard's resolved timestamp has reached it. One thread at a time may call it. A table is given by its name, or by the ARN of one of its streams.
+ */
+public final class TransactionReader implements AutoCloseable {
+    private static final int THREAD_COUNT = 64;
+
+    /** A shard without further records is read again after this time. */
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
+    /** Over all shards. A shard that holds back the next transaction can exceed its share. */
+    private static final int MAX_BUFFERED_RECORD_COUNT = 200_000;
+
+    private static final int BYTES_PER_RECORD = 500;
+    private static final Comparator<StreamRecord> ORDER = Comparator.<StreamRecord>comparingLong(
+                    record -> record.commitTimestamp)
+            .thenComparing(record -> record.transactionId);
+
+    /** Where a reader without a saved position starts. */
+    public enum Start {
+        /** Once all tables had a stream, but no earlier than 30 s after the oldest time within the retention. */
+        OLDEST,
+        /** One second before the reader is opened. */
+        LATEST
+    }
+
+    /** The reader's monitor guards the mutable fields. */
+    private static final class Shard {
+        final ShardCursor cursor;
+        final List<StreamRecord> records = new ArrayList<>();
+        long bufferedBytes;
+        long resolvedTimestamp = -1;
+        boolean isPaused;
+        boolean isEnded;
+
+        Shard(ShardCursor cursor) {
+            this.cursor = cursor;
+        }
+    }
+
+    private final ScheduledExecutorService executor = createExecutor();
+    private final List<Shard> shards = new ArrayList<>();
+    private final int pageLimit;
+    private StreamPosition position;
+
+    /** Every transaction through this timestamp was delivered. */
+    private long deliveredTimestamp;
+
+    private @Nullable Throwable failure;
+
+    private TransactionReader(List<TableStream> streams, StreamPosition position) {
+        this.position = position;
+        deliveredTimestamp =
+                position.commitTimestamp() - (position.transactionId().equals(StreamPosition.LAST_ID) ? 0 : 1);
+        for (TableStream stream : streams) {
+            stream.shardIds()
+                    .forEach(
+                            shardId -> shards.add(new Shard(new ShardCursor(stream, shardId, deliveredTimestamp + 1))));
+        }
+        pageLimit = Math.max(1, Math.min(1000, MAX_BUFFERED_RECORD_COUNT / shards.size()));
+        shards.forEach(shard -> scheduleRead(shard, 0));
+    }
+
+    public static TransactionReader openReader(StreamConnection connection, List<String> tables, Start start)
+            throws InterruptedException {
+        List<TableStream> streams = describeStreams(connection, tables);
+        long ageMicros = TimeUnit.SECONDS.toMicros(
+                start == Start.LATEST ? 1 : streams.get(0).retentionSeconds() - 30);
+        long timestamp = streams.stream()
+                .mapToLong(TableStream::startTimestamp)
+                .reduce(streams.get(0).currentTimestamp() - ageMicros, Math::max);
+        return new TransactionReader(
+                streams, new StreamPosition(computeStreamsId(streams), timestamp, StreamPosition.LAST_ID));
+    }
+
+    /** Continues after {@code position}. */
+    public static TransactionReader resumeReader(
+            StreamConnection connection, List<String> tables, StreamPosition position) throws InterruptedException {
+        List<TableStream> streams = describeStreams(connection, tables);
+        if (!computeStreamsId(streams).equals(position.streamsId())) {
+            throw new IllegalArgumentException("position " + position + " belongs to other streams than "
+                    + streams.stream().map(TableStream::arn).toList());
+        }
+        return new TransactionReader(streams, position);
+    }
+
+    /**
+     * Returns the next transactions, or none after {@code timeout} or at the end. Throws the SDK's exception if a request has failed for a
+     * minute or cannot succeed, such as TrimmedDataAccessException. The reader is then unusable, and its position stays valid.
+     */
+    public synchronized List<StreamTransaction> pollTransactions(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            List<StreamTransaction> transactions = takeTransactions();
+            if (!transactions.isEmpty() || isEnded()) {
+                return transactions;
+            }
+            if (failure != null) {
+                throw convertFailure(failure);
+            }
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            if (remainingNanos <= 0) {
+                return transactions;
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        }
+    }
+
+    /** Returns the position after all delivered transactions. It also advances without any. */
+    public synchronized StreamPosition getPosition() {
+        return position;
+    }
+
+    /** Returns whether one of the streams is disabled, and all transactions before that were delivered. */
+    public synchronized boolean isEnded() {
+        return shards.stream().anyMatch(shard -> shard.isEnded && shard.resolvedTimestamp <= deliveredTimestamp);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private List<StreamTransaction> takeTransactions() {
+        long resolvedTimestamp = computeResolvedTimestamp();
+        if (resolvedTimestamp <= deliveredTimestamp) {
+            return List.of();
+        }
+        deliveredTimestamp = resolvedTimestamp;
+        position = new StreamPosition(position.streamsId(), resolvedTimestamp, StreamPosition.LAST_ID);
+        List<StreamRecord> records = new ArrayList<>();
+        for (Shard shard : shards) {
+            shard.records.removeIf(record -> {
+                boolean isComplete = record.commitTimestamp <= resolvedTimestamp;
+                if (isComplete) {
+                    records.add(record);
+                    shard.bufferedBytes -= record.getJson().length;
+                }
+                return isComplete;
+            });
+            if (shard.isPaused && !mustPause(shard)) {
+                shard.isPaused = false;
+                scheduleRead(shard, 0);
+            }
+        }
+        records.sort(ORDER);
+        List<StreamTransaction> transactions = new ArrayList<>();
+        for (int start = 0, end = 0; start < records.size(); start = end) {
+            StreamRecord first = records.get(start);
+            while (end < records.size() && ORDER.compare(first, records.get(end)) == 0) {
+                end++;
+            }
+            transactions.add(new StreamTransaction(
+                    new StreamPosition(position.streamsId(), first.commitTimestamp, first.transactionId),
+                    first.recordCount,
+                    List.copyOf(records.subList(start, end))));
+        }
+        return transactions;
+    }
+
+    private long computeResolvedTimestamp() {
+        return shards.stream().mapToLong(shard -> shard.resolvedTimestamp).min().orElseThrow();
+    }
+
+    private boolean mustPause(Shard shard) {
+        return shard.bufferedBytes >= (long) pageLimit * BYTES_PER_RECORD
+                && shard.resolvedTimestamp > deliveredTimestamp;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task records its own failure.
+    private void scheduleRead(Shard shard, long delayMillis) {
+        executor.schedule(
+                () -> {
+                    try {
+                        long startNanos = System.nanoTime();
+                        addPage(shard, shard.cursor.readPage(pageLimit), startNanos);
+                    } catch (InterruptedException | RuntimeException | Error e) {
+                        recordFailure(e);
+                    }
+                },
+                delayMillis,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private synchronized void addPage(Shard shard, ShardPage page, long startNanos) {
+
+        for (StreamRecord record : page.records()) {
+
+            if (position.precedesRecord(record)) {
+                shard.records.add(record);
+                shard.bufferedBytes += record.getJson().length;
+            }
+        }
+        shard.resolvedTimestamp = Math.max(shard.resolvedTimestamp, page.resolvedTimestamp());
+        shard.isEnded = page.nextIterator() == null;
+        shard.isPaused = !shard.isEnded && mustPause(shard);
+        if (!shard.isEnded && !shard.isPaused) {
+
+            scheduleRead(
+                    shard,
+                    page.hasMore()
+                            ? 0
+                            : POLL_INTERVAL_MILLIS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        }
+        if (shard.isEnded || computeResolvedTimestamp() > deliveredTimestamp) {
+            notifyAll();
+        }
+    }
+
+    private synchronized void recordFailure(Throwable cause) {
+        failure = failure == null ? cause : failure;
+        notifyAll();
+    }
+
+    private static SdkException convertFailure(Throwable cause) {
+        return cause instanceof SdkException error
+                ? error
+                : SdkClientException.create("cannot read a stream: " + cause, cause);
+    }
+
+    private static List<TableStream> describeStreams(StreamConnection connection, List<String> tables)
+            throws InterruptedException {
+        Map<String, TableStream> streamByArn = new TreeMap<>();
+        for (String table : tables) {
+            TableStream stream = TableStream.describeStream(connection, table);
+            streamByArn.put(stream.arn(), stream);
+        }
+        if (streamByArn.isEmpty()) {
+            throw new IllegalArgumentException("tables is empty");
+        }
+        return List.copyOf(streamByArn.values());
+    }
+
+    private static UUID computeStreamsId(List<TableStream> streams) {
+        return UUID.nameUUIDFromBytes(streams.stream()
+                .map(TableStream::arn)
+                .collect(Collectors.joining(" "))
+                .getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static ScheduledExecutorService createExecutor() {
+        return Executors.newScheduledThreadPool(THREAD_COUNT, task -> {
+            var thread = new Thread(task, "wold-stream-reader");
+            thread.setDaemon(true);
+            return thread;
+        });
+    }
+}
