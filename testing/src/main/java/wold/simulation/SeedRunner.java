@@ -171,8 +171,9 @@ final class SeedRunner {
 
     /** Wrong wall clocks in two sites may stop signed writes until they agree again, at or above every date floor. */
     private void synchronizeWrongClocks() {
+        long toleratedMillis = cluster.settings.getTokenWindowNanos() / Scheduler.MILLISECOND / 2;
         if (cluster.machines.stream()
-                        .filter(machine -> machine.wallOffsetMillis != 0)
+                        .filter(machine -> Math.abs(machine.wallOffsetMillis) > toleratedMillis)
                         .map(machine -> machine.site)
                         .distinct()
                         .count()

@@ -91,9 +91,8 @@ public final class TimestampChecker {
         // A recovery can lose the entry that installed a surviving vote, which is then installed again.
         boolean isRepeated = otherTimestamp != null
                 && TimestampClock.getGeneration(commit.timestamp()) < Generations.getGeneration(commit.term());
-        if (!isRepeated
-                && TimestampClock.getGeneration(commit.timestamp()) >= generationByShard.getOrDefault(shard, 0)) {
-            checkExceeds(
+        if (!isRepeated) {
+            checkOrderSinceReset(
                     shard,
                     commit,
                     publishedTimestampByShard.getOrDefault(shard, NO_TIMESTAMP),
@@ -105,10 +104,10 @@ public final class TimestampChecker {
     private void checkItemOrder(int shard, Commit header, ItemChange change) {
         ItemHistory history = getHistory(change.key());
         if (!history.writes.isEmpty()) {
-            checkExceeds(shard, header, history.writes.getLast().timestamp(), "the item's previous write");
+            checkOrderSinceReset(shard, header, history.writes.getLast().timestamp(), "the item's previous write");
         }
         if (change.isWrite()) {
-            checkExceeds(shard, header, history.checkTimestamp, "an earlier condition check of the item");
+            checkOrderSinceReset(shard, header, history.checkTimestamp, "an earlier condition check of the item");
             history.writes.add(header);
         } else {
             history.checkTimestamp = Math.max(history.checkTimestamp, header.timestamp());
@@ -117,6 +116,12 @@ public final class TimestampChecker {
 
     private ItemHistory getHistory(byte[] key) {
         return historyByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new ItemHistory());
+    }
+
+    private void checkOrderSinceReset(int shard, Commit commit, long boundTimestamp, String boundName) {
+        if (TimestampClock.getGeneration(boundTimestamp) >= generationByShard.getOrDefault(shard, 0)) {
+            checkExceeds(shard, commit, boundTimestamp, boundName);
+        }
     }
 
     private static void checkExceeds(int shard, Commit commit, long boundTimestamp, String boundName) {

@@ -52,6 +52,15 @@ class VoteTimeoutTest {
     }
 
     @Test
+    void commitsAHotWriteWhenEachMessageTakesAQuarterSecond() {
+        scenario.delayPreparesAndAnswers(250 * MILLISECOND);
+
+        scenario.commitWrite(SITE_A, scenario.createTransaction(hotKeys[0]));
+
+        assertThat(scenario.countAbandonedAttempts()).isZero();
+    }
+
+    @Test
     void releasesMarksOneTimeoutAfterAnUnansweredOrderedPrepare() {
         Runnable removeDelay = scenario.delayPreparesAndAnswers(40 * MILLISECOND);
         scenario.startWrite(SITE_A, scenario.createTransaction(hotKeys), _ -> {});
