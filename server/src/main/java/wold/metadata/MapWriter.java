@@ -19,6 +19,7 @@ import wold.expression.WriteAction;
 import wold.item.Digest;
 import wold.item.Items;
 import wold.item.TableDefinition;
+import wold.runtime.Generations;
 import wold.time.ClusterClock;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Operation;
@@ -187,7 +188,11 @@ public final class MapWriter {
                 .writeItem(new WriteId(write.requestId(), 0), write.operation(), result -> {
                     if (result instanceof Result.Written) {
                         context.cache().offerMap(write.version(), write.encoded());
-                        finishBatch(batch, write.results());
+                        if (isFirstSend) {
+                            finishBatch(batch, write.results());
+                        } else {
+                            metadata.refreshMap(_ -> finishResentWrite(batch, write));
+                        }
                     } else if (result instanceof Result.Cancelled) {
                         metadata.refreshMap(_ -> retryBatch(batch, _ -> false));
                     } else if (isFirstSend
@@ -202,11 +207,22 @@ public final class MapWriter {
                         // safe.
                         context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> sendWrite(batch, write, false));
                     } else {
-                        finishBatch(
-                                batch,
-                                batch.stream().map(_ -> MapResult.UNAVAILABLE).toList());
+                        failBatch(batch);
                     }
                 });
+    }
+
+    /** A reset of the metadata group can commit the write from a deposed leader's log, and then replace its map. */
+    private void finishResentWrite(List<Update> batch, Write write) {
+        if (Generations.getGeneration(context.getMap().version()) == Generations.getGeneration(write.version())) {
+            finishBatch(batch, write.results());
+        } else {
+            failBatch(batch);
+        }
+    }
+
+    private void failBatch(List<Update> batch) {
+        finishBatch(batch, batch.stream().map(_ -> MapResult.UNAVAILABLE).toList());
     }
 
     /** Retries a batch that has certainly not applied. */
