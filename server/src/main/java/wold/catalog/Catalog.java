@@ -100,4 +100,7 @@ public interface Catalog {
     void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback);
 
     void revokeAccessKey(String id, Consumer<MapStatus> callback);
+
+    /** See {@link AccessKey#withUse}. */
+    void recordKeyUse(String id, long useMillis, Consumer<MapStatus> callback);
 }

@@ -107,9 +107,14 @@ public record CatalogChanges(
             return new Outcome(map, MapStatus.NOT_FOUND);
         }
         ClusterMap changed = map.withoutAccessKey(id);
-        return changed.accessKeys().values().stream().anyMatch(AccessKey::adminRights)
+        return changed.accessKeys().values().stream().anyMatch(AccessKey::isUnlimitedAdmin)
                 ? Outcome.accept(changed)
                 : new Outcome(map, MapStatus.PROTECTED);
+    }
+
+    public Outcome recordKeyUse(ClusterMap map, String id, long useMillis) {
+        AccessKey key = map.accessKeys().get(id);
+        return Outcome.accept(key == null ? map : map.withAccessKey(key.withUse(useMillis)));
     }
 
     public Outcome markDeleting(ClusterMap map, String name, UUID tableId) {

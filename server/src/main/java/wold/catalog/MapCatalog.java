@@ -229,6 +229,11 @@ public final class MapCatalog implements Catalog {
         sendCommand(new MapCommand.RevokeAccessKey(id), callback);
     }
 
+    @Override
+    public void recordKeyUse(String id, long useMillis, Consumer<MapStatus> callback) {
+        sendCommand(new MapCommand.RecordKeyUse(id, useMillis), callback);
+    }
+
     private void sendCommand(MapCommand command, Consumer<MapStatus> callback) {
         metadata.sendCommand(requester, command, result -> callback.accept(result.status()));
     }

@@ -67,6 +67,15 @@ public final class WritePrograms {
         return Value.wrap(program, reader.skipValue());
     }
 
+    public static boolean isUpdate(byte[] program) {
+        return getKind(program) == Kind.UPDATE;
+    }
+
+    /** Returns whether a success or a failed condition shows the client attributes of the stored item. */
+    public static boolean mayReturnAttributes(byte[] program) {
+        return hasFlag(program, RETURNS_OLD_ITEM | RETURNS_NEW_ITEM | RETURNS_OLD_ITEM_ON_FAILURE);
+    }
+
     public static boolean returnsOldItem(byte[] program) {
         return hasFlag(program, RETURNS_OLD_ITEM);
     }

@@ -23,6 +23,7 @@ public final class Gateway {
     private final RequestDispatcher dispatcher;
     private final ResponseMeasurer measurer;
     private final HttpServer server;
+    private final Api api;
     private final AccessLog accessLog;
 
     /** Signatures must name the region of {@code scope}. */
@@ -39,15 +40,17 @@ public final class Gateway {
             HttpMemory nodeMemory,
             AccessLog.Sink accessLogSink) {
         accessLog = new AccessLog(context.clock(), accessLogSink);
-        var api = new Api(context, database, catalog, scope);
+        api = new Api(context, database, catalog, scope);
         extensions
                 .adminOperations()
                 .forEach(
                         (name, factory) -> api.addAdminOperation(name, requester -> factory.apply(requester)::execute));
-        extensions.readOperations().forEach((name, operation) -> api.addStatusOperation(name, operation::execute));
+        extensions
+                .readOperations()
+                .forEach((name, factory) -> api.addStatusOperation(name, key -> factory.apply(key)::execute));
         extensions
                 .snapshotOperations()
-                .forEach((name, operation) -> api.addSnapshotOperation(name, operation::execute));
+                .forEach((name, factory) -> api.addSnapshotOperation(name, key -> factory.apply(key)::execute));
         admission = new GatewayAdmission(policy, settings);
         measurer = new ResponseMeasurer(context.clock(), policy);
         dispatcher = new RequestDispatcher(
@@ -72,9 +75,10 @@ public final class Gateway {
         return server.createChannelInitializer(sslContext, acceptMillis);
     }
 
-    /** Enforces timeouts. Call it every few milliseconds. */
+    /** Enforces timeouts, and records the use of access keys. Call it every few milliseconds. */
     public void tick() {
         server.tick();
+        api.tick();
         accessLog.tick();
     }
 

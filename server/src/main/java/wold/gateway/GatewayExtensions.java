@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import wold.gateway.http.Response;
+import wold.metadata.AccessKey;
 import wold.metadata.Requester;
 
 /**
@@ -11,15 +12,15 @@ import wold.metadata.Requester;
  * once from any thread.
  *
  * @param pages by path, such as {@code /health}; served for GET without a signature, also under overload
- * @param adminOperations by operation name; they need a signature by an access key with admin rights
- * @param readOperations by operation name; read-only keys may also call them, and the audit log omits them
- * @param snapshotOperations like {@code readOperations}, but they also need the right to read items
+ * @param adminOperations by operation name; they need the right {@code manage-cluster}
+ * @param readOperations status reports, which the audit log omits; they must show no item that the key cannot read
+ * @param snapshotOperations they need the right {@code backup}, and must check the key's tables
  */
 public record GatewayExtensions(
         Map<String, Page> pages,
         Map<String, Function<Requester, AdminOperation>> adminOperations,
-        Map<String, AdminOperation> readOperations,
-        Map<String, AdminOperation> snapshotOperations) {
+        Map<String, Function<AccessKey, AdminOperation>> readOperations,
+        Map<String, Function<AccessKey, AdminOperation>> snapshotOperations) {
     public static final GatewayExtensions NONE = new GatewayExtensions(Map.of(), Map.of(), Map.of(), Map.of());
 
     /** Answers a GET request. */

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -24,6 +25,7 @@ import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableHistory;
 import wold.item.TableOptions;
+import wold.metadata.rights.Rights;
 import wold.routing.LeaderPlacement;
 import wold.routing.Member;
 import wold.routing.Move;
@@ -48,7 +50,7 @@ public final class ClusterMapCodec {
     private static final int OPTIONS_FLAG = 64;
     private static final int CREATING_FLAG = 128;
 
-    // The flags of an access key. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
+    // The flags of an access key before format 4. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
     private static final int DATA_RIGHTS_FLAG = 1;
     private static final int READ_ONLY_FLAG = 2;
 
@@ -127,7 +129,11 @@ public final class ClusterMapCodec {
                 topology,
                 nextTableId,
                 indexBy(readList(reader, source -> readTable(source, formatVersion)), TableDefinition::name),
-                indexBy(readList(reader, ClusterMapCodec::readAccessKey), AccessKey::id),
+                indexBy(
+                        readList(
+                                reader,
+                                formatVersion < 4 ? ClusterMapCodec::readKeyWithFlags : ClusterMapCodec::readAccessKey),
+                        AccessKey::id),
                 readDeletedTables(reader, formatVersion),
                 formatVersion < 3 ? ExecutedCalls.NONE : ExecutedCalls.readFrom(reader, formatVersion),
                 formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader, formatVersion),
@@ -419,16 +425,32 @@ public final class ClusterMapCodec {
     static void writeAccessKey(ByteWriter writer, AccessKey key) {
         writeString(writer, key.id());
         writeString(writer, key.secret());
-        writer.writeByte((key.dataRights() ? DATA_RIGHTS_FLAG : 0) | (key.readOnly() ? READ_ONLY_FLAG : 0))
-                .writeBoolean(key.adminRights());
+        writer.writeVarint(key.rights().mask());
+        writeList(writer, key.rights().listSortedTableNames(), ClusterMapCodec::writeString);
+        writeString(writer, key.name());
+        writer.writeVarint(key.creationMillis()).writeVarint(key.expiryMillis()).writeVarint(key.lastUseMillis());
     }
 
     static AccessKey readAccessKey(ByteReader reader) {
+        return new AccessKey(
+                readString(reader),
+                readString(reader),
+                new Rights(reader.readVarint(), Set.copyOf(readList(reader, ClusterMapCodec::readString))),
+                readString(reader),
+                reader.readVarlong(),
+                reader.readVarlong(),
+                reader.readVarlong());
+    }
+
+    private static AccessKey readKeyWithFlags(ByteReader reader) {
         String id = readString(reader);
         String secret = readString(reader);
         int flags = reader.readByte();
         return new AccessKey(
-                id, secret, (flags & DATA_RIGHTS_FLAG) != 0, reader.readBoolean(), (flags & READ_ONLY_FLAG) != 0);
+                id,
+                secret,
+                Rights.createFromFlags(
+                        (flags & DATA_RIGHTS_FLAG) != 0, reader.readBoolean(), (flags & READ_ONLY_FLAG) != 0));
     }
 
     static void writeString(ByteWriter writer, String text) {

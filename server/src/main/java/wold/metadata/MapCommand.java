@@ -44,6 +44,8 @@ public sealed interface MapCommand {
 
     record RevokeAccessKey(String id) implements MapCommand {}
 
+    record RecordKeyUse(String id, long useMillis) implements MapCommand {}
+
     record AddNode(Member member) implements MapCommand {}
 
     record RemoveNode(String name, @Nullable Member member) implements MapCommand {}

@@ -30,6 +30,7 @@ final class MapCommandCodec {
         PUBLISH_TABLES,
         ADD_ACCESS_KEY,
         REVOKE_ACCESS_KEY,
+        RECORD_KEY_USE,
         ADD_NODE,
         REMOVE_NODE,
         UPDATE_SITE,
@@ -135,6 +136,11 @@ final class MapCommandCodec {
                 writeEnum(writer, CommandType.REVOKE_ACCESS_KEY);
                 writeString(writer, revoke.id());
             }
+            case MapCommand.RecordKeyUse use -> {
+                writeEnum(writer, CommandType.RECORD_KEY_USE);
+                writeString(writer, use.id());
+                writer.writeLong(use.useMillis());
+            }
             case MapCommand.AddNode add -> {
                 writeEnum(writer, CommandType.ADD_NODE);
                 ClusterMapCodec.writeMember(writer, add.member());
@@ -174,6 +180,7 @@ final class MapCommandCodec {
             case PUBLISH_TABLES -> new MapCommand.PublishTables(readList(reader, MapCommandCodec::readPublication));
             case ADD_ACCESS_KEY -> new MapCommand.AddAccessKey(ClusterMapCodec.readAccessKey(reader));
             case REVOKE_ACCESS_KEY -> new MapCommand.RevokeAccessKey(readString(reader));
+            case RECORD_KEY_USE -> new MapCommand.RecordKeyUse(readString(reader), reader.readLong());
             case ADD_NODE -> new MapCommand.AddNode(ClusterMapCodec.readMember(reader));
             case REMOVE_NODE ->
                 new MapCommand.RemoveNode(readString(reader), readNullable(reader, ClusterMapCodec::readMember));

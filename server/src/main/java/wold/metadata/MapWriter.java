@@ -147,7 +147,9 @@ public final class MapWriter {
         if (recordedResult != null) {
             return new Evaluation(map, recordedResult);
         }
-        if (!map.accessKeys().containsValue(requester.accessKey())) {
+        if (!requester
+                .accessKey()
+                .isSameKey(map.accessKeys().get(requester.accessKey().id()))) {
             return createEvaluation(request, new MapChange.Outcome(map, MapStatus.UNAUTHORIZED));
         }
         MapChange.Outcome outcome = update.change().applyTo(map);

@@ -33,6 +33,7 @@ record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis) {
             case MapCommand.PublishTables publish -> catalog.renameTables(map, publish.publications());
             case MapCommand.AddAccessKey add -> catalog.addAccessKey(map, add.accessKey());
             case MapCommand.RevokeAccessKey revoke -> catalog.revokeAccessKey(map, revoke.id());
+            case MapCommand.RecordKeyUse use -> catalog.recordKeyUse(map, use.id(), use.useMillis());
             case MapCommand.AddNode add -> MembershipChanges.addNode(map, add.member());
             case MapCommand.RemoveNode remove -> MembershipChanges.removeNode(map, remove.name(), remove.member());
             case MapCommand.UpdateSite update -> MembershipChanges.updateSite(map, update);

@@ -50,7 +50,7 @@ public final class GatewayFixture implements Clock {
 
     final NodeLevels levels = new NodeLevels(createContext(Runnable::run), () -> ShardRanges.createEqual(1), _ -> 1);
     private final ArnScope scope;
-    private final Api api;
+    final Api api;
 
     record Reply(Response response) {
         JsonNode getJson() {

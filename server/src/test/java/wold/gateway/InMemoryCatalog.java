@@ -24,6 +24,7 @@ final class InMemoryCatalog implements Catalog {
     final Map<String, TableDefinition> storedTables = new TreeMap<>();
     boolean available = true;
     boolean mayHaveUnfencedKey;
+    int keyUseCommandCount;
     int refreshCount;
 
     private Map<String, AccessKey> cachedKeys = Map.of();
@@ -58,7 +59,7 @@ final class InMemoryCatalog implements Catalog {
 
     @Override
     public long getMedianWallMillis(long preferredMillis) {
-        return 0;
+        return preferredMillis;
     }
 
     @Override
@@ -177,6 +178,13 @@ final class InMemoryCatalog implements Catalog {
     @Override
     public void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback) {
         storedKeys.put(accessKey.id(), accessKey);
+        finish(MapStatus.OK, callback);
+    }
+
+    @Override
+    public void recordKeyUse(String id, long useMillis, Consumer<MapStatus> callback) {
+        keyUseCommandCount++;
+        storedKeys.computeIfPresent(id, (_, key) -> key.withUse(useMillis));
         finish(MapStatus.OK, callback);
     }
 

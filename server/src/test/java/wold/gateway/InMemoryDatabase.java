@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -38,6 +40,8 @@ public class InMemoryDatabase implements Database {
     final ArrayDeque<Result> scriptedResults = new ArrayDeque<>();
 
     final List<Digest> requestIds = new ArrayList<>();
+    boolean replaysCancellations;
+    private final Map<Digest, Result> cancellationsByToken = new HashMap<>();
     final List<Operation> operations = new ArrayList<>();
     final List<Runnable> heldAnswers = new ArrayList<>();
     boolean holding;
@@ -71,7 +75,15 @@ public class InMemoryDatabase implements Database {
             Digest token, Digest payload, List<Operation> writes, long[] keyLocators, Consumer<Result> callback) {
         requestIds.add(token);
         operations.addAll(writes);
-        answer(callback, () -> writes.isEmpty() ? new Result.Absent() : applyWrites(writes));
+        answer(callback, () -> {
+            Result result = writes.isEmpty()
+                    ? cancellationsByToken.getOrDefault(token, new Result.Absent())
+                    : applyWrites(writes);
+            if (replaysCancellations && result instanceof Result.Cancelled) {
+                cancellationsByToken.put(token, result);
+            }
+            return result;
+        });
     }
 
     @Override
@@ -139,12 +151,12 @@ public class InMemoryDatabase implements Database {
     @Override
     public void describeTransaction(Digest token, Consumer<Result> callback) {
         requestIds.add(token);
-        answer(callback, Result.Absent::new);
+        answer(callback, () -> cancellationsByToken.getOrDefault(token, new Result.Absent()));
     }
 
     @Override
     public void cancelTransaction(Digest token, Consumer<Result> callback) {
-        answer(callback, Result.Revoked::new);
+        answer(callback, () -> cancellationsByToken.getOrDefault(token, new Result.Revoked()));
     }
 
     @Override

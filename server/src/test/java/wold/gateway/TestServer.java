@@ -53,7 +53,7 @@ final class TestServer implements AutoCloseable {
                         this::renderSlowPage),
                 Map.of("Echo", _ -> (body, callback) -> callback.accept(Response.createJson(200, body))),
                 Map.of(),
-                Map.of("ReadSnapshot", (_, callback) -> callback.accept(Response.EMPTY_JSON)));
+                Map.of("ReadSnapshot", _ -> (_, callback) -> callback.accept(Response.EMPTY_JSON)));
         gateway = fixture.createGateway(loop, extensions, settings);
         address = (InetSocketAddress) new ServerBootstrap()
                 .group(loop)

@@ -4,19 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import wold.item.ConflictMode;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
+import wold.metadata.rights.Rights;
 import wold.routing.Member;
 
 class MapCommandCodecTest {
     @Test
     void decodesEveryCommand() {
         var id = new UUID(-1, 2);
-        var key = new AccessKey("id", "secret", true, false);
+        var key = new AccessKey(
+                "id", "secret", Rights.parseNames(List.of("data"), Set.of("orders", "cards")), "name", 1, 2, 3);
         var member = new Member(7, "a7", "a", "host:1", "http://host:2", true);
         var table = new TableDefinition(
                 0,
@@ -47,6 +50,7 @@ class MapCommandCodecTest {
                         "staging", id, "orders", true, "t", ConflictMode.PIPELINED, new UUID(3, 4), 6))),
                 new MapCommand.AddAccessKey(key),
                 new MapCommand.RevokeAccessKey("id"),
+                new MapCommand.RecordKeyUse("id", 7),
                 new MapCommand.AddNode(member),
                 new MapCommand.RemoveNode("a7", member),
                 new MapCommand.UpdateSite("a", null, 50));

@@ -85,7 +85,7 @@ public final class SimulatedApi {
             NodeLoop node = (fixedLoop == null ? loop : fixedLoop).getNodeLoop();
             long arrivalMillis = node.getTransactions().getClusterClock().getMillis() - delayMillis;
             AccessKey key = node.getCatalog().getAccessKeys().stream()
-                    .filter(AccessKey::adminRights)
+                    .filter(AccessKey::isUnlimitedAdmin)
                     .findFirst()
                     .orElseThrow();
             new Api(

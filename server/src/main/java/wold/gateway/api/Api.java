@@ -1,6 +1,7 @@
 package wold.gateway.api;
 
 import io.netty.util.AsciiString;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,6 +15,8 @@ import wold.gateway.http.Response;
 import wold.gateway.signature.SignatureHeaders;
 import wold.metadata.AccessKey;
 import wold.metadata.Requester;
+import wold.metadata.rights.Right;
+import wold.metadata.rights.Rights;
 import wold.runtime.LoopContext;
 import wold.transaction.client.Database;
 
@@ -23,36 +26,54 @@ public final class Api {
     static final long MAX_WRITE_AGE_SECONDS = 360;
 
     private final ApiContext context;
+    private final KeyUseRecorder keyUses;
     private final Map<AsciiString, ApiOperation> operationsByTarget = new HashMap<>();
     private final Set<AsciiString> extensionTargets = new HashSet<>();
 
     public Api(LoopContext loop, Database database, Catalog catalog, ArnScope scope) {
         context = ApiContext.create(database, catalog, scope, loop);
+        keyUses = new KeyUseRecorder(catalog, loop);
         ApiOperation.listOperations().forEach(this::addOperation);
     }
 
-    /** Adds an audited operation for admin keys. A handler gets the body, and may call back from any thread. */
+    /** Call it every few milliseconds. */
+    public void tick() {
+        keyUses.sendPendingUse();
+    }
+
+    /** Adds an audited operation for keys that manage the cluster. A handler gets the body, and may call back from any thread. */
     public void addAdminOperation(
             String name, Function<Requester, BiConsumer<byte[], Consumer<Response>>> createHandler) {
         addExtension(
                 name,
                 ApiOperation.Access.ADMINISTER,
+                Rights.createFrom(Right.MANAGE_CLUSTER),
                 call -> runHandler(call, createHandler.apply(call.getRequester())));
     }
 
-    /** Adds a report for admin and read-only keys. The cached keys suffice, so that it works without a majority. */
-    public void addStatusOperation(String name, BiConsumer<byte[], Consumer<Response>> handler) {
-        addExtension(name, ApiOperation.Access.INSPECT, call -> runHandler(call, handler));
+    /** Adds a status report. The cached keys suffice, so that it works without a majority. */
+    public void addStatusOperation(
+            String name, Function<AccessKey, BiConsumer<byte[], Consumer<Response>>> createHandler) {
+        addExtension(
+                name,
+                ApiOperation.Access.INSPECT,
+                Rights.createFrom(Right.MONITOR, Right.BACKUP, Right.MANAGE_CLUSTER),
+                call -> runHandler(call, createHandler.apply(call.getAccessKey())));
     }
 
     /** Adds an operation of backups. Its key is checked against the current cluster map. */
-    public void addSnapshotOperation(String name, BiConsumer<byte[], Consumer<Response>> handler) {
-        addExtension(name, ApiOperation.Access.BACK_UP, call -> call.refreshCatalog(() -> runHandler(call, handler)));
+    public void addSnapshotOperation(
+            String name, Function<AccessKey, BiConsumer<byte[], Consumer<Response>>> createHandler) {
+        addExtension(
+                name,
+                ApiOperation.Access.BACK_UP,
+                Rights.createFrom(Right.BACKUP),
+                call -> call.refreshCatalog(() -> runHandler(call, createHandler.apply(call.getAccessKey()))));
     }
 
-    private void addExtension(String name, ApiOperation.Access access, Consumer<Call> task) {
+    private void addExtension(String name, ApiOperation.Access access, Rights sufficientRights, Consumer<Call> task) {
         extensionTargets.add(AsciiString.of(SignatureHeaders.TARGET_PREFIX + name));
-        addOperation(new ApiOperation(name, access, call -> {
+        addOperation(new ApiOperation(name, access, sufficientRights, call -> {
             call.getJson().skipBody();
             if (access == ApiOperation.Access.BACK_UP) {
                 byte[] body = call.copyBody();
@@ -87,13 +108,23 @@ public final class Api {
                         || operation.access() == ApiOperation.Access.BACK_UP)) {
             request.getAccessRecord().enableLogging();
         }
-        if (operation == null) {
+        boolean isExpired = isExpired(accessKey);
+        if (!isExpired) {
+            keyUses.recordUse(accessKey);
+        }
+        if (isExpired) {
+            request.sendResponse(ApiError.UNRECOGNIZED_CLIENT.toResponse("The access key " + accessKey.id()
+                    + " expired at " + Instant.ofEpochMilli(accessKey.expiryMillis())));
+        } else if (operation == null) {
             request.sendResponse(
                     ApiError.UNKNOWN_OPERATION.toResponse("The operation " + target + " is not supported"));
-        } else if (!operation.access().isGrantedTo(accessKey)) {
-            request.sendResponse(ApiError.ACCESS_DENIED.toResponse(
-                    "The access key %s is not authorized to perform %s, which needs %s rights"
-                            .formatted(accessKey.id(), operation.name(), operation.access().requiredRights)));
+        } else if (!accessKey.rights().hasAnyRightOf(operation.sufficientRights())) {
+            request.sendResponse(new AccessDeniedException(
+                            accessKey,
+                            "perform " + operation.name() + ", which needs the right "
+                                    + String.join(
+                                            " or ", operation.sufficientRights().listNames()))
+                    .toResponse());
         } else if (operation.access() == ApiOperation.Access.ADMINISTER && mayOutliveRecord(request)) {
             request.sendResponse(Failures.LAGGING_CLOCK);
         } else {
@@ -104,6 +135,15 @@ public final class Api {
                 request.sendResponse(syntaxError);
             }
         }
+    }
+
+    /** A node whose clock lags does not extend the life of a key. */
+    private boolean isExpired(AccessKey key) {
+        if (key.expiryMillis() == 0) {
+            return false;
+        }
+        long wallMillis = context.loop().clock().getWallMillis();
+        return Math.max(wallMillis, context.catalog().getMedianWallMillis(wallMillis)) >= key.expiryMillis();
     }
 
     /** Returns whether the request may be a resend whose record in the cluster map is discarded. Only a lagging node accepts its signature. */

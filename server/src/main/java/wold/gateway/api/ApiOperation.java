@@ -1,5 +1,6 @@
 package wold.gateway.api;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import wold.gateway.api.admin.AccessKeyRequests;
@@ -24,85 +25,111 @@ import wold.gateway.api.table.PublishTablesRequest;
 import wold.gateway.api.table.TableRequests;
 import wold.gateway.api.table.TagRequests;
 import wold.gateway.api.table.TimeToLiveRequests;
-import wold.metadata.AccessKey;
+import wold.metadata.rights.Right;
+import wold.metadata.rights.Rights;
 
 /**
  * An operation of the API.
  *
+ * @param sufficientRights a key needs one of them. {@link Tables} then checks each table, and a write each action.
  * @param preparer reads the request's members, validates them without any effect, and returns the task that executes
  *     the request. It runs again after a refresh of the catalog.
  */
-record ApiOperation(String name, Access access, Function<Call, Runnable> preparer) {
-    /** What an operation does, which decides the rights that it needs. */
+record ApiOperation(String name, Access access, Rights sufficientRights, Function<Call, Runnable> preparer) {
+    /** Every key that acts on a table may read its definition. */
+    private static final Rights TABLE_RIGHTS = Rights.createFrom(
+            Arrays.stream(Right.values()).filter(Right::namesTables).toArray(Right[]::new));
+
+    /** What an operation does. */
     enum Access {
-        READ_ITEMS("read or data"),
-        WRITE_ITEMS("data"),
-        READ_TABLES("read, data or admin"),
+        READ_ITEMS,
+        WRITE_ITEMS,
+        READ_TABLES,
         /** Status reports. */
-        INSPECT("read or admin"),
-        BACK_UP("read or all"),
-        LIST_KEYS("admin"),
+        INSPECT,
+        BACK_UP,
+        LIST_KEYS,
         /** Changes tables, keys or nodes. {@link AuditedRequest} logs each request. */
-        ADMINISTER("admin");
+        ADMINISTER
+    }
 
-        final String requiredRights;
-
-        Access(String requiredRights) {
-            this.requiredRights = requiredRights;
-        }
-
-        boolean isGrantedTo(AccessKey key) {
-            return switch (this) {
-                case READ_ITEMS -> key.dataRights();
-                case WRITE_ITEMS -> key.dataRights() && !key.readOnly();
-                case READ_TABLES -> key.dataRights() || key.adminRights();
-                case INSPECT -> key.readOnly() || key.adminRights();
-                case BACK_UP -> key.dataRights() && INSPECT.isGrantedTo(key);
-                case LIST_KEYS, ADMINISTER -> key.adminRights();
-            };
-        }
+    ApiOperation(String name, Access access, Right requiredRight, Function<Call, Runnable> preparer) {
+        this(name, access, Rights.createFrom(requiredRight), preparer);
     }
 
     static List<ApiOperation> listOperations() {
         return List.of(
-                new ApiOperation("TransactWriteItems", Access.WRITE_ITEMS, TransactWriteRequest::new),
-                new ApiOperation("PutItem", Access.WRITE_ITEMS, call -> new WriteItemRequest(call, WriteKind.PUT)),
+                new ApiOperation("TransactWriteItems", Access.WRITE_ITEMS, Rights.WRITE, TransactWriteRequest::new),
                 new ApiOperation(
-                        "UpdateItem", Access.WRITE_ITEMS, call -> new WriteItemRequest(call, WriteKind.UPDATE)),
+                        "PutItem", Access.WRITE_ITEMS, Right.PUT, call -> new WriteItemRequest(call, WriteKind.PUT)),
                 new ApiOperation(
-                        "DeleteItem", Access.WRITE_ITEMS, call -> new WriteItemRequest(call, WriteKind.DELETE)),
-                new ApiOperation("BatchWriteItem", Access.WRITE_ITEMS, BatchWriteRequest::new),
-                new ApiOperation("CancelTransaction", Access.WRITE_ITEMS, TransactionStatusRequests::prepareCancel),
-                new ApiOperation("DescribeTransaction", Access.READ_ITEMS, TransactionStatusRequests::prepareDescribe),
-                new ApiOperation("GetItem", Access.READ_ITEMS, GetRequests::prepareGetItem),
-                new ApiOperation("TransactGetItems", Access.READ_ITEMS, GetRequests::prepareTransactGet),
-                new ApiOperation("BatchGetItem", Access.READ_ITEMS, BatchGetRequest::new),
-                new ApiOperation("Query", Access.READ_ITEMS, RangeRequest::prepareQuery),
-                new ApiOperation("Scan", Access.READ_ITEMS, RangeRequest::prepareScan),
-                new ApiOperation("GetRecords", Access.READ_ITEMS, GetRecordsRequest::new),
-                new ApiOperation("GetShardIterator", Access.READ_ITEMS, GetShardIteratorRequest::new),
-                new ApiOperation("DescribeStream", Access.READ_TABLES, DescribeStreamRequest::new),
-                new ApiOperation("ListStreams", Access.READ_TABLES, ListStreamsRequest::new),
-                new ApiOperation("DescribeTable", Access.READ_TABLES, TableRequests::prepareDescribe),
-                new ApiOperation("ListTables", Access.READ_TABLES, TableRequests::prepareList),
-                new ApiOperation("DescribeTimeToLive", Access.READ_TABLES, TimeToLiveRequests::prepareDescribe),
+                        "UpdateItem",
+                        Access.WRITE_ITEMS,
+                        Right.UPDATE,
+                        call -> new WriteItemRequest(call, WriteKind.UPDATE)),
                 new ApiOperation(
-                        "DescribeContinuousBackups", Access.READ_TABLES, ContinuousBackupsRequests::prepareDescribe),
-                new ApiOperation("ListTagsOfResource", Access.READ_TABLES, TagRequests::prepareList),
-                new ApiOperation("TagResource", Access.ADMINISTER, TagRequests::prepareTag),
-                new ApiOperation("UntagResource", Access.ADMINISTER, TagRequests::prepareUntag),
-                new ApiOperation("CreateTable", Access.ADMINISTER, CreateTableRequest::new),
-                new ApiOperation("UpdateTable", Access.ADMINISTER, TableRequests::prepareUpdate),
-                new ApiOperation("DeleteTable", Access.ADMINISTER, TableRequests::prepareDelete),
-                new ApiOperation("ListDeletedTables", Access.READ_TABLES, DeletedTableRequests::prepareList),
-                new ApiOperation("UndeleteTable", Access.ADMINISTER, DeletedTableRequests::prepareUndelete),
-                new ApiOperation("PurgeTable", Access.ADMINISTER, DeletedTableRequests::preparePurge),
-                new ApiOperation("UpdateTimeToLive", Access.ADMINISTER, TimeToLiveRequests::prepareUpdate),
-                new ApiOperation("UpdateStreamRetention", Access.ADMINISTER, UpdateStreamRetentionRequest::new),
-                new ApiOperation("PublishTables", Access.ADMINISTER, PublishTablesRequest::new),
-                new ApiOperation("ResetDateFloor", Access.ADMINISTER, ResetDateFloorRequest::new),
-                new ApiOperation("CreateAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareCreate),
-                new ApiOperation("ListAccessKeys", Access.LIST_KEYS, AccessKeyRequests::prepareList),
-                new ApiOperation("DeleteAccessKey", Access.ADMINISTER, AccessKeyRequests::prepareDelete));
+                        "DeleteItem",
+                        Access.WRITE_ITEMS,
+                        Right.DELETE,
+                        call -> new WriteItemRequest(call, WriteKind.DELETE)),
+                new ApiOperation(
+                        "BatchWriteItem",
+                        Access.WRITE_ITEMS,
+                        Rights.createFrom(Right.PUT, Right.DELETE),
+                        BatchWriteRequest::new),
+                new ApiOperation(
+                        "CancelTransaction",
+                        Access.WRITE_ITEMS,
+                        Right.CANCEL_TRANSACTION,
+                        TransactionStatusRequests::prepareCancel),
+                new ApiOperation(
+                        "DescribeTransaction",
+                        Access.READ_ITEMS,
+                        Right.DESCRIBE_TRANSACTION,
+                        TransactionStatusRequests::prepareDescribe),
+                new ApiOperation("GetItem", Access.READ_ITEMS, Right.GET, GetRequests::prepareGetItem),
+                new ApiOperation("TransactGetItems", Access.READ_ITEMS, Right.GET, GetRequests::prepareTransactGet),
+                new ApiOperation("BatchGetItem", Access.READ_ITEMS, Right.GET, BatchGetRequest::new),
+                new ApiOperation("Query", Access.READ_ITEMS, Right.QUERY, RangeRequest::prepareQuery),
+                new ApiOperation("Scan", Access.READ_ITEMS, Right.SCAN, RangeRequest::prepareScan),
+                new ApiOperation("GetRecords", Access.READ_ITEMS, Right.STREAM, GetRecordsRequest::new),
+                new ApiOperation("GetShardIterator", Access.READ_ITEMS, Right.STREAM, GetShardIteratorRequest::new),
+                new ApiOperation("DescribeStream", Access.READ_TABLES, TABLE_RIGHTS, DescribeStreamRequest::new),
+                new ApiOperation("ListStreams", Access.READ_TABLES, TABLE_RIGHTS, ListStreamsRequest::new),
+                new ApiOperation(
+                        "UpdateStreamRetention",
+                        Access.ADMINISTER,
+                        Right.MANAGE_CLUSTER,
+                        UpdateStreamRetentionRequest::new),
+                new ApiOperation("DescribeTable", Access.READ_TABLES, TABLE_RIGHTS, TableRequests::prepareDescribe),
+                new ApiOperation("ListTables", Access.READ_TABLES, TABLE_RIGHTS, TableRequests::prepareList),
+                new ApiOperation(
+                        "DescribeTimeToLive", Access.READ_TABLES, TABLE_RIGHTS, TimeToLiveRequests::prepareDescribe),
+                new ApiOperation(
+                        "DescribeContinuousBackups",
+                        Access.READ_TABLES,
+                        TABLE_RIGHTS,
+                        ContinuousBackupsRequests::prepareDescribe),
+                new ApiOperation("ListTagsOfResource", Access.READ_TABLES, TABLE_RIGHTS, TagRequests::prepareList),
+                new ApiOperation("TagResource", Access.ADMINISTER, Right.MANAGE_TABLES, TagRequests::prepareTag),
+                new ApiOperation("UntagResource", Access.ADMINISTER, Right.MANAGE_TABLES, TagRequests::prepareUntag),
+                new ApiOperation("CreateTable", Access.ADMINISTER, Right.MANAGE_TABLES, CreateTableRequest::new),
+                new ApiOperation("UpdateTable", Access.ADMINISTER, Right.MANAGE_TABLES, TableRequests::prepareUpdate),
+                new ApiOperation("DeleteTable", Access.ADMINISTER, Right.MANAGE_TABLES, TableRequests::prepareDelete),
+                new ApiOperation(
+                        "ListDeletedTables", Access.READ_TABLES, TABLE_RIGHTS, DeletedTableRequests::prepareList),
+                new ApiOperation(
+                        "UndeleteTable", Access.ADMINISTER, Right.MANAGE_TABLES, DeletedTableRequests::prepareUndelete),
+                new ApiOperation(
+                        "PurgeTable", Access.ADMINISTER, Right.MANAGE_TABLES, DeletedTableRequests::preparePurge),
+                new ApiOperation(
+                        "UpdateTimeToLive", Access.ADMINISTER, Right.MANAGE_TABLES, TimeToLiveRequests::prepareUpdate),
+                new ApiOperation("PublishTables", Access.ADMINISTER, Right.MANAGE_TABLES, PublishTablesRequest::new),
+                new ApiOperation("ResetDateFloor", Access.ADMINISTER, Right.MANAGE_CLUSTER, ResetDateFloorRequest::new),
+                new ApiOperation(
+                        "CreateAccessKey", Access.ADMINISTER, Right.MANAGE_KEYS, AccessKeyRequests::prepareCreate),
+                new ApiOperation("ListAccessKeys", Access.LIST_KEYS, Right.MANAGE_KEYS, AccessKeyRequests::prepareList),
+                new ApiOperation(
+                        "DeleteAccessKey", Access.ADMINISTER, Right.MANAGE_KEYS, AccessKeyRequests::prepareDelete));
     }
 }

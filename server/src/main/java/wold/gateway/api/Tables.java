@@ -27,24 +27,27 @@ public final class Tables {
     private final Map<String, KeySchema> schemas = new HashMap<>();
 
     private int useCount;
-    private @Nullable AccessRecord accessRecord;
+    private @Nullable Call call;
 
     Tables(Catalog catalog, ArnScope scope) {
         this.scope = scope;
         this.catalog = catalog;
     }
 
-    /** Sets the record of the request that is being decoded, which receives each table that it names. */
-    void setAccessRecord(@Nullable AccessRecord newRecord) {
-        accessRecord = newRecord;
+    /** Sets the call that is being prepared. Only then can a table be resolved, so that none escapes its key's limit and its log line. */
+    void setCall(@Nullable Call newCall) {
+        call = newCall;
     }
 
-    private void recordTable(String name, @Nullable TableDefinition table) {
-        if (accessRecord != null) {
-            accessRecord.addTable(name);
-            if (table != null && table.options().logsAccess()) {
-                accessRecord.enableLogging();
-            }
+    private void authorizeTable(String name, @Nullable TableDefinition table) {
+        Call current = Objects.requireNonNull(call, "a table can be resolved only while a call is prepared");
+        AccessRecord accessRecord = current.getAccessRecord();
+        accessRecord.addTable(name);
+        if (table != null && table.options().logsAccess()) {
+            accessRecord.enableLogging();
+        }
+        if (!current.getAccessKey().rights().coversTable(name)) {
+            throw new AccessDeniedException(current.getAccessKey(), "access table " + name);
         }
     }
 
@@ -64,7 +67,7 @@ public final class Tables {
         if (table == null) {
             throw createNotFoundError(parseName(nameOrArn));
         }
-        recordTable(table.name(), table);
+        authorizeTable(table.name(), table);
         if (!table.isActive()) {
             // Until every shard has dropped the table, a gateway with an older map can still use it.
             throw new ApiException(ApiError.UNAVAILABLE, describeInactiveTable(table));
@@ -87,18 +90,24 @@ public final class Tables {
     boolean isCurrent(KeySchema schema) {
         useCount++;
         TableDefinition table = catalog.getTable(schema.getTable().name());
-        recordTable(schema.getTable().name(), table);
+        authorizeTable(schema.getTable().name(), table);
         return table == schema.getTable();
     }
 
     /** Returns the name of the table of this cluster that {@code nameOrArn} denotes. The table need not exist. */
     public String resolveName(@Nullable String nameOrArn) {
+        String name = parseNameInScope(nameOrArn);
+        authorizeTable(name, catalog.getTable(name));
+        return name;
+    }
+
+    /** Checks the syntax, and the region and account of an ARN, but not the key's tables. */
+    public String parseNameInScope(@Nullable String nameOrArn) {
         String name = parseName(nameOrArn);
         Matcher prefix = ARN_PREFIX.matcher(Objects.requireNonNull(nameOrArn));
         if (prefix.lookingAt()) {
             scope.checkArn(nameOrArn, prefix.group(1), prefix.group(2));
         }
-        recordTable(name, catalog.getTable(name));
         return name;
     }
 

@@ -100,7 +100,7 @@ public final class SignatureVerifier {
             return new Verification.Incomplete("SignedHeaders must not repeat a name");
         }
         AccessKey accessKey = accessKeys.apply(parts.group(1));
-        if (accessKey == null) {
+        if (accessKey == null || accessKey.secret().equals(AccessKey.UNKNOWN_SECRET)) {
             return new Verification.UnknownKey();
         }
         String scope = parts.group(2);

@@ -18,6 +18,7 @@ import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
 import wold.gateway.http.Response;
+import wold.metadata.AccessKey;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 import wold.node.Node;
@@ -72,18 +73,20 @@ public final class OperatorApi {
                         loop.getCatalog(),
                         loop.getLoadControl().getPolicy())
                 .createOperations();
-        var readOperations = new HashMap<String, GatewayExtensions.AdminOperation>();
-        readOperations.put("DescribeEncryption", encryption::describeEncryption);
-        readOperations.put("DescribeNode", (_, callback) -> renderJson(NodeReport::createFrom, callback));
+        var readOperations = new HashMap<String, Function<AccessKey, GatewayExtensions.AdminOperation>>();
+        readOperations.put("DescribeEncryption", _ -> encryption::describeEncryption);
+        readOperations.put(
+                "DescribeNode",
+                key -> (_, callback) -> renderJson(current -> NodeReport.createFrom(current, key), callback));
         readOperations.put(
                 "DescribeCluster",
-                (_, callback) -> renderJson(
+                _ -> (_, callback) -> renderJson(
                         current ->
                                 ClusterReport.createFrom(current.status().map().topology()),
                         callback));
         readOperations.put(
                 "DescribeReplicas",
-                (_, callback) -> renderJson(
+                _ -> (_, callback) -> renderJson(
                         current -> ReplicaInventory.createFrom(current.status(), node.getUptimeMillis()), callback));
         return new GatewayExtensions(
                 Map.of(
@@ -97,7 +100,7 @@ public final class OperatorApi {
                         requester -> new ResetShardsOperation(node, requester.accessKey(), recoveryAuthority, executor),
                         "ScanAttempts",
                         requester -> new ScanAttemptsOperation(
-                                node, requester.accessKey().dataRights()),
+                                node, requester.accessKey().rights().mayGetEveryItem()),
                         "FenceShards",
                         _ -> (_, callback) ->
                                 loop.getCatalog().refresh(status -> fenceShards(loop.getCatalog(), status, callback)),

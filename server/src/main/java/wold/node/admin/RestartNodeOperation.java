@@ -32,7 +32,7 @@ record RestartNodeOperation(Catalog catalog, AccessKey requesterKey, Runnable st
         catalog.refresh(status -> {
             if (status != MapStatus.OK) {
                 callback.accept(Failures.CATALOG_UNREADABLE);
-            } else if (!requesterKey.equals(catalog.getAccessKey(requesterKey.id()))) {
+            } else if (!requesterKey.isSameKey(catalog.getAccessKey(requesterKey.id()))) {
                 callback.accept(Failures.UNKNOWN_KEY);
             } else {
                 startRestart.run();

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -16,6 +17,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 import wold.catalog.Catalog;
 import wold.gateway.GatewayExtensions.AdminOperation;
+import wold.gateway.api.AccessDeniedException;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Failures;
 import wold.gateway.api.JsonResponses;
@@ -29,6 +31,7 @@ import wold.item.TableDefinition;
 import wold.item.ValidationException;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
+import wold.metadata.AccessKey;
 import wold.metadata.MapStatus;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
@@ -77,12 +80,14 @@ public final class SnapshotApi {
         this.catalog = catalog;
     }
 
-    public Map<String, AdminOperation> createOperations() {
+    public Map<String, Function<AccessKey, AdminOperation>> createOperations() {
         return Map.of(
-                "CreateSnapshot", createOperation(CreateRequest.class, this::createSnapshot),
-                "DescribeSnapshot", createOperation(DescribeRequest.class, this::describeSnapshot),
-                "ReadSnapshot", createOperation(ReadRequest.class, this::readSnapshot),
-                "ReleaseSnapshot", createOperation(ReleaseRequest.class, this::releaseSnapshot));
+                "CreateSnapshot", _ -> createOperation(CreateRequest.class, this::createSnapshot),
+                "DescribeSnapshot", _ -> createOperation(DescribeRequest.class, this::describeSnapshot),
+                "ReadSnapshot",
+                        key -> createOperation(
+                                ReadRequest.class, (request, callback) -> readSnapshot(key, request, callback)),
+                "ReleaseSnapshot", _ -> createOperation(ReleaseRequest.class, this::releaseSnapshot));
     }
 
     private static <T> AdminOperation createOperation(Class<T> requestType, BiConsumer<T, Consumer<Response>> handler) {
@@ -121,11 +126,15 @@ public final class SnapshotApi {
                 result -> callback.accept(createResponse(result)));
     }
 
-    private void readSnapshot(ReadRequest request, Consumer<Response> callback) {
+    private void readSnapshot(AccessKey key, ReadRequest request, Consumer<Response> callback) {
+        String tableName = requireMember(request.tableName(), "TableName");
+        if (!key.rights().coversTable(tableName)) {
+            callback.accept(new AccessDeniedException(key, "access the table that TableName names").toResponse());
+            return;
+        }
         int epoch = requireRange(request.epoch(), "Epoch", 1, Integer.MAX_VALUE);
         int shard = requireShard(request.shard());
         long nonce = parseNonce(request.nonce());
-        String tableName = requireMember(request.tableName(), "TableName");
         Integer maxBytes = request.maxResponseBytes() == null
                 ? null
                 : requireRange(request.maxResponseBytes(), "MaxResponseBytes", 1, Integer.MAX_VALUE);

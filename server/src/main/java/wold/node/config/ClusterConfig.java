@@ -1,6 +1,8 @@
 package wold.node.config;
 
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import wold.item.ShardRanges;
 import wold.metadata.AccessKey;
 import wold.metadata.PlacementSettings;
+import wold.metadata.rights.Rights;
 import wold.node.NodeIdentity;
 import wold.routing.Member;
 import wold.routing.Topology;
@@ -18,6 +21,7 @@ import wold.transaction.support.TransactionSettings;
  * The file that is the same on every node of a cluster.
  *
  * @param accountId the account that table ARNs must name, or null if only their table name counts
+ * @param encryptedSecret if present, the secret of {@code initialKey}, which then has {@link AccessKey#UNKNOWN_SECRET}
  * @param isolationFile lists the sites and nodes that are cut off; set in local test clusters only
  */
 public record ClusterConfig(
@@ -27,6 +31,7 @@ public record ClusterConfig(
         int shardCount,
         int replicaCount,
         AccessKey initialKey,
+        @Nullable String encryptedSecret,
         List<Member> founders,
         int replacementDelaySeconds,
         int leaderSiteCount,
@@ -48,6 +53,8 @@ public record ClusterConfig(
             "replicas",
             "access_key_id",
             "secret_access_key",
+            "encrypted_secret_access_key",
+            "access_key_creation_time",
             "founders",
             "founders_file",
             "replacement_delay_seconds",
@@ -71,6 +78,10 @@ public record ClusterConfig(
         if (!table.hasKey("founders") && !table.hasKey("founders_file")) {
             throw table.createError("founders_file", "is missing");
         }
+        boolean isEncrypted = table.hasKey("encrypted_secret_access_key");
+        if (isEncrypted && table.hasKey("secret_access_key")) {
+            throw table.createError("encrypted_secret_access_key", "cannot be combined with secret_access_key");
+        }
         List<Member> founders = table.hasKey("founders_file")
                 ? FoundersFile.readFile(table.getPath("founders_file"))
                 : MemberConfig.readMembers(table, "founders");
@@ -84,11 +95,13 @@ public record ClusterConfig(
                 table.hasKey("account_id") ? table.parseString("account_id", ClusterConfig::checkAccountId) : null,
                 shardCount,
                 replicaCount,
-                new AccessKey(
+                createInitialKey(
                         table.parseString("access_key_id", ClusterConfig::checkIdentifier),
-                        table.getString("secret_access_key"),
-                        true,
-                        true),
+                        isEncrypted ? AccessKey.UNKNOWN_SECRET : table.getString("secret_access_key"),
+                        table.hasKey("access_key_creation_time")
+                                ? table.parseString("access_key_creation_time", ClusterConfig::parseWallMillis)
+                                : 0),
+                isEncrypted ? table.parseString("encrypted_secret_access_key", EncryptedSecrets::checkSyntax) : null,
                 founders,
                 table.getInt("replacement_delay_seconds", 5, 86_400, DEFAULT_REPLACEMENT_DELAY_SECONDS),
                 table.getInt("leader_sites", 1, 2, DEFAULT_LEADER_SITE_COUNT),
@@ -100,6 +113,18 @@ public record ClusterConfig(
                                 delay.getInt("round_trip_millis", 0, MAX_ROUND_TRIP_MILLIS)))
                         .toList(),
                 table.hasKey("isolation_file") ? table.getPath("isolation_file") : null);
+    }
+
+    public static AccessKey createInitialKey(String id, String secret, long creationMillis) {
+        return new AccessKey(id, secret, Rights.ALL, "initial", creationMillis, 0, 0);
+    }
+
+    private static long parseWallMillis(String text) {
+        try {
+            return Math.max(0, Instant.parse(text).toEpochMilli());
+        } catch (DateTimeParseException | ArithmeticException exception) {
+            throw new IllegalArgumentException("expected the form 2027-01-31T00:00:00Z", exception);
+        }
     }
 
     /** Returns the injected one-way delay between {@code site} and each site that has one. */

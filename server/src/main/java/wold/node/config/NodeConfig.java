@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wold.crypto.MasterKey;
 import wold.metadata.Seed;
 import wold.node.NodeIdentity;
 import wold.node.warmup.WarmUp;
@@ -113,6 +114,23 @@ public record NodeConfig(
                         : !self.gatewayOnly() && (resources.sharesCore() || resources.canAffordWarmUp(nodesPerMachine)),
                 tls,
                 tls == null ? List.of(recoveryCaFile) : List.of(tls.caFile(), recoveryCaFile));
+    }
+
+    /** Returns the identity with the first access key's secret, or null if none of {@code masterKeys} decrypts that. */
+    public @Nullable NodeIdentity decryptIdentity(List<MasterKey> masterKeys) {
+        if (cluster.encryptedSecret() == null) {
+            return identity;
+        }
+        String secret = EncryptedSecrets.decryptSecret(cluster.encryptedSecret(), masterKeys);
+        return secret == null
+                ? null
+                : new NodeIdentity(
+                        identity.self(),
+                        identity.founders(),
+                        identity.seeds(),
+                        identity.initialRanges(),
+                        identity.replicaCount(),
+                        identity.initialKey().withSecret(secret));
     }
 
     public NodeConfig withResources(Resources newResources) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
+import wold.metadata.AccessKey;
+import wold.metadata.rights.Right;
 import wold.node.NodeStatus;
 import wold.node.tls.CertificateStatus;
 import wold.raft.ReplicaStatus;
@@ -69,7 +71,7 @@ public record NodeReport(
     /** {@code key} is users' data. */
     public record ContendedKey(String table, String key, long conflictCount) {}
 
-    public static NodeReport createFrom(ProcessStatus snapshot) {
+    public static NodeReport createFrom(ProcessStatus snapshot, AccessKey caller) {
         NodeStatus status = snapshot.status();
         return new NodeReport(
                 status.self().id(),
@@ -93,20 +95,28 @@ public record NodeReport(
                 snapshot.sumTransactions(TransactionStatistics::declinedCount),
                 snapshot.sumTransactions(TransactionStatistics::conflictCount),
                 encodeHistogram(snapshot.mergeLatencyMicros()),
-                listContendedKeys(status),
+                listContendedKeys(status, caller),
                 snapshot.retransmissionRateByPeer(),
                 snapshot.slowdown(),
                 snapshot.certificate());
     }
 
-    private static List<ContendedKey> listContendedKeys(NodeStatus status) {
+    private static boolean maySeeItemKeys(AccessKey caller, String tableName) {
+        return caller.isUnlimitedAdmin()
+                || (caller.rights().hasRight(Right.GET) && caller.rights().coversTable(tableName));
+    }
+
+    private static List<ContendedKey> listContendedKeys(NodeStatus status, AccessKey caller) {
         return status.loops().stream()
                 .flatMap(loop -> loop.transactions().contendedKeys().stream())
                 .flatMap(contended -> status.map().tables().values().stream()
                         .filter(table -> table.id() == KeyLayout.getTableId(contended.key()))
+                        .filter(table -> caller.rights().coversTable(table.name()))
                         .map(table -> new ContendedKey(
                                 table.name(),
-                                formatKey(new KeySchema(table), contended.key()),
+                                maySeeItemKeys(caller, table.name())
+                                        ? formatKey(new KeySchema(table), contended.key())
+                                        : "(hidden)",
                                 contended.conflictCount())))
                 .toList();
     }

@@ -12,10 +12,13 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import wold.crypto.MasterKey;
 import wold.gateway.GatewaySettings;
 import wold.gateway.http.HttpSettings;
 import wold.node.Node;
 import wold.node.NodeEnvironment;
+import wold.node.NodeIdentity;
 import wold.node.NodeSettings;
 import wold.node.StartupException;
 import wold.node.config.NodeConfig;
@@ -91,10 +94,17 @@ final class NodeFactory {
             UncaughtExceptionHandler errorHandler) {
         // Once the directory is open, an earlier release refuses it.
         checkFileLimit(readFileLimit());
+        List<MasterKey> masterKeys = config.masterKeySource().readKeys();
+        NodeIdentity nodeIdentity = config.decryptIdentity(masterKeys);
+        if (nodeIdentity == null) {
+            // The cluster map has the secret by the time that a master key can be replaced.
+            LoggerFactory.getLogger(NodeFactory.class)
+                    .info(
+                            "no master key decrypts encrypted_secret_access_key; only the founding of a new cluster needs it");
+            nodeIdentity = config.identity();
+        }
         var encryption = new EncryptionSettings(
-                config.masterKeySource().readKeys(),
-                new SecureRandom(),
-                EncryptionSettings.DEFAULT_ROTATION_INTERVAL_MILLIS);
+                masterKeys, new SecureRandom(), EncryptionSettings.DEFAULT_ROTATION_INTERVAL_MILLIS);
         Resources resources = config.resources();
         NodeSettings defaults = NodeSettings.DEFAULT;
         NodeSettings settings = new NodeSettings(
@@ -132,7 +142,7 @@ final class NodeFactory {
                     config.getFormat2WitnessFile(),
                     config.identity().initialRanges().getGroupCount());
             CommitWitness witness = witnessFile.witness;
-            var node = new Node(config.identity(), settings, new NodeEnvironment(contexts, network, storage, witness));
+            var node = new Node(nodeIdentity, settings, new NodeEnvironment(contexts, network, storage, witness));
             ClusterIdFile.writeClusterId(storage.disk(), config.cluster().clusterId());
             Files.deleteIfExists(config.getFormat2WitnessFile());
             network.setMembershipCheck(

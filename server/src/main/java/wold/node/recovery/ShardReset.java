@@ -43,7 +43,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
 
     public ResetResult applyOrder(RaftHost raft, ResetOrder order, ClusterMap map, long clusterMillis) {
         // The new map keeps requesterKey, and would otherwise have no admin key.
-        if (!map.accessKeys().containsValue(requesterKey)) {
+        if (!requesterKey.isSameKey(map.accessKeys().get(requesterKey.id()))) {
             return ResetResult.KEY_REVOKED;
         }
         if (!isMetadataOrder(order, map)) {

@@ -58,7 +58,7 @@ public final class ClusterBootstrap {
                     .contains(false);
         })) {
             throw new CommandException("the cluster is not founded after " + TIMEOUT.toSeconds()
-                    + " s; start every node, and run the command again:\n"
+                    + " s; start every node, with the master key that the cluster was created with, and run the command again:\n"
                     + ClusterStatus.fetchStatus(client).formatText());
         }
     }

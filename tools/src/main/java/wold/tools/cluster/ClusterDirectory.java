@@ -18,7 +18,9 @@ import wold.gateway.api.ArnScope;
 import wold.gateway.signature.AccessKeys;
 import wold.metadata.AccessKey;
 import wold.node.config.ClusterConfig;
+import wold.node.config.EncryptedSecrets;
 import wold.node.config.FoundersFile;
+import wold.node.config.MasterKeySource;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.transport.netty.HostAndPort;
@@ -72,7 +74,8 @@ public final class ClusterDirectory {
             int requestedShardCount,
             int replicaCount,
             NetworkProfile profile,
-            @Nullable Path isolationFile) {
+            @Nullable Path isolationFile,
+            boolean isCopiedToHosts) {
         List<Member> founders =
                 file.nodes().stream().map(ClusterDirectory::createMember).toList();
         int shardCount = requestedShardCount == LocalClusterOptions.AUTOMATIC
@@ -92,7 +95,17 @@ public final class ClusterDirectory {
             MasterKeyFile.addKey(path.resolve(MasterKeyFile.NAME));
         }
         String clusterId = UUID.randomUUID().toString();
-        AccessKey key = new AccessKey(file.accessKeyId(), file.secretAccessKey(), true, true);
+        String encryptedSecret = isCopiedToHosts
+                ? EncryptedSecrets.encryptSecret(
+                        file.secretAccessKey(),
+                        new MasterKeySource.KeyFile(path.resolve(MasterKeyFile.NAME))
+                                .readKeys()
+                                .getFirst())
+                : null;
+        AccessKey key = ClusterConfig.createInitialKey(
+                file.accessKeyId(),
+                isCopiedToHosts ? AccessKey.UNKNOWN_SECRET : file.secretAccessKey(),
+                System.currentTimeMillis());
         PrivateFiles.writeText(
                 path.resolve(CONFIG_FILE),
                 ConfigFiles.formatCluster(new ClusterConfig(
@@ -102,6 +115,7 @@ public final class ClusterDirectory {
                         shardCount,
                         replicaCount,
                         key,
+                        encryptedSecret,
                         founders,
                         ClusterConfig.DEFAULT_REPLACEMENT_DELAY_SECONDS,
                         ClusterConfig.DEFAULT_LEADER_SITE_COUNT,

@@ -40,6 +40,12 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
 
     /** {@code report} is null if the node did not answer, and then {@code failure} says why. */
     public record NodeView(ClusterFile.Node node, @Nullable NodeReport report, String failure) {
+        /** Returns whether the node answered, but did not accept the access key. */
+        boolean hasRefusedKey() {
+            return Stream.of("UnrecognizedClientException", "AccessDeniedException", "InvalidSignatureException")
+                    .anyMatch(failure::startsWith);
+        }
+
         public boolean isReady() {
             return report != null && report.unreadyReason() == null;
         }
@@ -193,7 +199,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         NodeReport report = view.report();
         List<String> parts = new ArrayList<>();
         if (report == null) {
-            parts.add("unreachable: " + view.failure());
+            parts.add((view.hasRefusedKey() ? "refuses the access key: " : "unreachable: ") + view.failure());
         } else {
             parts.add(Objects.requireNonNullElse(report.unreadyReason(), "ready"));
             if (report.warmingUp()) {
@@ -212,7 +218,13 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
 
     public String formatSummary() {
         if (placement == null) {
-            return "No node answers.";
+            return nodes.stream()
+                    .filter(NodeView::hasRefusedKey)
+                    .findFirst()
+                    .map(view ->
+                            "The cluster refuses the access key, which may be revoked, expired or lack the right monitor. "
+                                    + view.failure())
+                    .orElse("No node answers.");
         }
         int groupCount = placement.preferredLeaderIds().size();
         return "%d of %d shards (the metadata group included) serve, %d at their preferred leader. Leader site: %s. Replicas moving: %d."

@@ -1,5 +1,6 @@
 package wold.tools.cluster;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,7 +28,15 @@ final class ConfigFiles {
         appendEntry(text, "leader_sites", config.leaderSiteCount());
         appendEntry(text, "client_timeout_millis", config.clientTimeoutMillis());
         appendEntry(text, "access_key_id", config.initialKey().id());
-        appendEntry(text, "secret_access_key", config.initialKey().secret());
+        appendEntry(
+                text,
+                "access_key_creation_time",
+                Instant.ofEpochMilli(config.initialKey().creationMillis()).toString());
+        if (config.encryptedSecret() == null) {
+            appendEntry(text, "secret_access_key", config.initialKey().secret());
+        } else {
+            appendEntry(text, "encrypted_secret_access_key", config.encryptedSecret());
+        }
         if (config.isolationFile() != null) {
             appendEntry(text, "isolation_file", config.isolationFile().toString());
         }

@@ -53,7 +53,8 @@ public record Deployment(
                     Objects.requireNonNullElse(shardCount, LocalClusterOptions.AUTOMATIC),
                     Objects.requireNonNullElse(replicaCount, NodeIdentity.DEFAULT_REPLICA_COUNT),
                     NetworkProfile.NONE,
-                    null);
+                    null,
+                    /* isCopiedToHosts= */ true);
         }
         // cluster.json is written first, so that a repeated command completes an interrupted one.
         after.write(directory.getClusterFilePath());

@@ -61,7 +61,13 @@ public final class DevelopmentCluster {
             file = file.withNode(new ClusterFile.Node(
                     file.computeNextNodeId(), file.computeNextNodeName(site), site, endpoint, null, null, false));
         }
-        directory.createConfig(file, SHARD_COUNT, NodeIdentity.DEFAULT_REPLICA_COUNT, NetworkProfile.NONE, null);
+        directory.createConfig(
+                file,
+                SHARD_COUNT,
+                NodeIdentity.DEFAULT_REPLICA_COUNT,
+                NetworkProfile.NONE,
+                null,
+                /* isCopiedToHosts= */ false);
         Map<String, Object> settings = Map.of(
                 "cluster_file",
                 "../" + ClusterDirectory.CONFIG_FILE,

@@ -64,7 +64,12 @@ public final class LocalCluster implements AutoCloseable {
             }
         }
         directory.createConfig(
-                file, options.shardCount(), options.replicaCount(), options.profile(), Path.of(ISOLATION_FILE));
+                file,
+                options.shardCount(),
+                options.replicaCount(),
+                options.profile(),
+                Path.of(ISOLATION_FILE),
+                /* isCopiedToHosts= */ false);
         for (ClusterFile.Node node : file.nodes()) {
             cluster.writeNodeFiles(
                     node, options.computeResources(), file.nodes().size(), List.of(), options.tls());

@@ -1,6 +1,9 @@
 package wold.tools.command;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -11,37 +14,50 @@ import wold.tools.cluster.CommandException;
 
 @Command(name = "key", description = "Manage access keys.")
 public final class KeyCommand {
-    enum Rights {
-        READ,
-        DATA,
-        ADMIN,
-        ALL
-    }
 
     @Command(name = "add", description = "Create a key and print it as JSON. Its secret is never shown again.")
     void addKey(
             @Mixin ClusterFileOption cluster,
             @Option(
                             names = "--rights",
-                            paramLabel = "read|data|admin|all",
+                            paramLabel = "RIGHTS",
+                            split = ",",
                             defaultValue = "data",
-                            description =
-                                    "read: reads, backups and status. data: reads and writes (default). admin: tables, keys and nodes.")
-                    Rights rights) {
+                            description = {
+                                "Groups or single rights (docs/security.md). The default is data.",
+                                "Groups: read, write, data (reads and writes), admin, all.",
+                                "Rights: get, query, scan, stream, put, update, delete, condition-check, describe-transaction, cancel-transaction, backup, monitor, manage-tables, manage-keys, manage-cluster."
+                            })
+                    List<String> rights,
+            @Option(
+                            names = "--name",
+                            paramLabel = "NAME",
+                            defaultValue = "",
+                            description = "The key's holder or purpose.")
+                    String name,
+            @Option(
+                            names = "--table",
+                            paramLabel = "TABLE",
+                            description = "Limit the key to this table. Repeat it for several.")
+                    @Nullable
+                    List<String> tableNames,
+            @Option(
+                            names = "--expires",
+                            paramLabel = "TIME",
+                            description = "When the key stops working, such as 2027-01-31T00:00:00Z.")
+                    @Nullable
+                    String expiryTime) {
         // With a fixed id, a resend after a lost response cannot create a second key.
         String id = AccessKeys.generateId();
+        var request = new HashMap<String, Object>(Map.of("AccessKeyId", id, "Rights", rights, "Name", name));
+        if (tableNames != null) {
+            request.put("TableNames", tableNames);
+        }
+        if (expiryTime != null) {
+            request.put("ExpiryTime", expiryTime);
+        }
         try {
-            cluster.printResponse(
-                    "CreateAccessKey",
-                    Map.of(
-                            "AccessKeyId",
-                            id,
-                            "DataRights",
-                            rights != Rights.ADMIN,
-                            "AdminRights",
-                            rights == Rights.ADMIN || rights == Rights.ALL,
-                            "ReadOnly",
-                            rights == Rights.READ));
+            cluster.printResponse("CreateAccessKey", request);
         } catch (CommandException exception) {
             if (hasMessagePrefix(exception, "ResourceInUseException")) {
                 deleteKey(cluster, id);
@@ -58,7 +74,7 @@ public final class KeyCommand {
         }
     }
 
-    @Command(name = "list", description = "Print the id and rights of every key, as JSON.")
+    @Command(name = "list", description = "Print the id, name, rights and times of every key, as JSON.")
     void listKeys(@Mixin ClusterFileOption cluster) {
         cluster.printResponse("ListAccessKeys", Map.of());
     }

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -19,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import wold.tools.Main;
 
-/** Read-only keys and the audit log, on real node processes. */
+/** Rights of keys and the audit log, on real node processes. */
 class AccessKeyClusterTest {
     @TempDir
     static Path directory;
@@ -158,6 +160,100 @@ class AccessKeyClusterTest {
         assertThat(sendRequest(cluster.getClusterFile(), "CreateAccessKey", body)
                         .getErrorType())
                 .isEqualTo("ResourceInUseException");
+    }
+
+    @Test
+    void monitoringKeyReadsOnlyStatusAndIsReportedOnceRevoked() throws IOException {
+        ClusterFile monitorFile = createKey("{\"Rights\": [\"monitor\"]}");
+        for (String operation : List.of(
+                "Scan",
+                "ListTables",
+                "CreateSnapshot",
+                "DescribeSnapshot",
+                "ReadSnapshot",
+                "ReleaseSnapshot",
+                "FoundShards",
+                "ResetShards",
+                "ScanAttempts",
+                "FenceShards",
+                "ListCachedKeyIds",
+                "ReloadMasterKeys",
+                "RotateDataKey",
+                "RestartNode",
+                "UpdateSite",
+                "RemoveNode")) {
+            assertThat(sendRequest(monitorFile, operation, "{}").getErrorType())
+                    .as(operation)
+                    .isEqualTo("AccessDeniedException");
+        }
+        try (AdminClient monitor = new AdminClient(monitorFile);
+                AdminClient admin = new AdminClient(cluster.getClusterFile())) {
+            assertThat(ClusterStatus.fetchStatus(monitor).listReports()).hasSize(3);
+            waitUntil(() -> admin.callCluster("ListAccessKeys", Map.of())
+                    .get("AccessKeys")
+                    .valueStream()
+                    .anyMatch(key -> key.get("AccessKeyId").asString().equals(monitorFile.accessKeyId())
+                            && key.has("LastUseTime")));
+            admin.callCluster("DeleteAccessKey", Map.of("AccessKeyId", monitorFile.accessKeyId()));
+            waitUntil(() -> ClusterStatus.fetchStatus(monitor).listReports().isEmpty());
+            assertThat(ClusterStatus.fetchStatus(monitor).formatText())
+                    .contains("The cluster refuses the access key")
+                    .doesNotContain("No node answers", "unreachable");
+        }
+    }
+
+    @Test
+    void keyWithTablesBacksUpAndListsOnlyThose() throws IOException {
+        ClusterFile file = cluster.getClusterFile();
+        sendRequest(file, "CreateTable", """
+                {"TableName": "cards", "KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}],
+                 "AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "S"}]}""").requireSuccess();
+        ClusterFile backupFile = createKey("{\"Rights\": [\"backup\"], \"TableNames\": [\"accounts\"]}");
+        Path backupPath = directory.resolve("limited/cluster.json");
+        backupFile.write(backupPath);
+        assertThat(Main.createCommandLine()
+                        .execute(
+                                "backup", "--cluster=" + backupPath, "--output=" + directory.resolve("limited-backup")))
+                .isZero();
+        assertThat(sendRequest(backupFile, "ReadSnapshot", "{\"TableName\": \"cards\"}")
+                        .getErrorType())
+                .isEqualTo("AccessDeniedException");
+        try (AdminClient admin = new AdminClient(file)) {
+            admin.callCluster("DeleteTable", Map.of("TableName", "cards"));
+            waitUntil(() ->
+                    admin.callCluster("ListDeletedTables", Map.of()).toString().contains("cards"));
+        }
+        assertThat(sendRequest(backupFile, "ListDeletedTables", "{}")
+                        .parseBody()
+                        .required("DeletedTables"))
+                .isEmpty();
+    }
+
+    @Test
+    void addsKeyWithEveryOption() throws IOException {
+        assertThat(Main.createCommandLine()
+                        .execute(
+                                "key",
+                                "add",
+                                "--cluster=" + directory.resolve("cluster.json"),
+                                "--rights=get,put",
+                                "--name=checkout",
+                                "--table=orders",
+                                "--table=accounts",
+                                "--expires=2999-01-01T00:00:00Z"))
+                .isZero();
+        assertThat(sendRequest(cluster.getClusterFile(), "ListAccessKeys", "{}")
+                        .parseBody()
+                        .toString()
+                        .replace('"', '\''))
+                .contains(
+                        "'Name':'checkout','Rights':['get','put'],'TableNames':['accounts','orders']",
+                        "'ExpiryTime':'2999-01-01T00:00:00Z'");
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        assertThat(Polling.waitUntil(Duration.ofSeconds(60), Duration.ofMillis(100), condition))
+                .isTrue();
     }
 
     private static ClusterFile createKey(String body) throws IOException {

@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wold.crypto.MasterKey;
 import wold.node.config.NodeConfig;
 import wold.routing.Topology;
 import wold.tools.Main;
@@ -49,6 +51,25 @@ class DeploymentTest {
                     .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                             .endsWith("------"));
         }
+    }
+
+    @Test
+    void givesHostsTheSecretOnlyEncrypted() throws IOException {
+        generateFiles(HOSTS);
+        String secret = ClusterFile.read(directory.resolve("out/cluster.json")).secretAccessKey();
+        try (Stream<Path> paths = Files.walk(directory.resolve("out/hosts"))) {
+            assertThat(paths.filter(Files::isRegularFile))
+                    .isNotEmpty()
+                    .allSatisfy(path -> assertThat(path).content().doesNotContain(secret));
+        }
+        NodeConfig config = NodeConfig.readFile(directory.resolve("out/hosts/127.0.0.1/a1.toml"));
+        MasterKey otherKey = MasterKey.generateKey(new SplittableRandom(1));
+        assertThat(config.decryptIdentity(List.of(otherKey))).isNull();
+        assertThat(config.decryptIdentity(List.of(
+                                otherKey, config.masterKeySource().readKeys().getFirst()))
+                        .initialKey()
+                        .secret())
+                .isEqualTo(secret);
     }
 
     @Test

@@ -117,6 +117,7 @@ public final class BatchWriteRequest implements Runnable {
                     Parameters parameters = Parameters.readObject(json, kind == WriteKind.PUT ? PUT : DELETE);
                     parameters.tableName = tableName;
                     ItemWrite write = ItemWrite.compile(call.getContext(), kind, parameters, 1);
+                    WriteRights.authorizeProgram(call, write.operation().program());
                     return new Entry(tableName, write.schema(), write.operation());
                 });
     }

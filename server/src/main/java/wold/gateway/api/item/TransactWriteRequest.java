@@ -108,6 +108,7 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
                 case TransactAction.Parsed parsed -> compileAction(index, parsed);
             }
             UnboundAction action = unboundActions[index];
+            WriteRights.authorizeProgram(call, action.program());
             payloadBytes += action.program().length;
             if (payloadBytes > MAX_PAYLOAD_BYTES) {
                 throw new ValidationException(

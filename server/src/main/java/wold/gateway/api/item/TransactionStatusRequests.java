@@ -9,6 +9,7 @@ import wold.item.Digest;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
 import wold.transaction.client.Database;
+import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 
 /** DescribeTransaction and CancelTransaction. */
@@ -81,7 +82,9 @@ public final class TransactionStatusRequests {
                         .writeStringProperty("Message", REVOKED_MESSAGE));
             case Result.Cancelled cancelled ->
                 call.respondWithObject(json -> Cancellations.writeReasons(
-                        json.writeStringProperty("Status", "CANCELLED"), cancelled.reasons(), List.of()));
+                        json.writeStringProperty("Status", "CANCELLED"),
+                        redactReasons(call, cancelled.reasons()),
+                        List.of()));
             case Result.Refused _,
                     Result.Unknown _,
                     Result.Mismatch _,
@@ -94,6 +97,15 @@ public final class TransactionStatusRequests {
                     Result.TableSize _,
                     Result.Votes _ -> call.handleFailure(result);
         }
+    }
+
+    /** A reason can hold an item, and the ledger does not know its table. */
+    private static List<Reason> redactReasons(Call call, List<Reason> reasons) {
+        return call.getAccessKey().rights().mayGetEveryItem()
+                ? reasons
+                : reasons.stream()
+                        .map(reason -> new Reason(reason.code(), null))
+                        .toList();
     }
 
     private static void respondWithStatus(Call call, String status) {

@@ -81,6 +81,7 @@ public final class WriteItemRequest implements Runnable {
     public WriteItemRequest(Call call, WriteKind kind) {
         this.call = call;
         body = call.getContext().patterns().writesByKind().get(kind.ordinal()).readObject(call.getContext());
+        WriteRights.authorizeProgram(call, body.write().operation().program());
         if (!call.hasInvocationId()) {
             ItemWrite.checkWriteWithoutId(body.write().schema().getTable());
         }

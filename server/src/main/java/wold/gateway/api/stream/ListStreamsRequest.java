@@ -40,8 +40,11 @@ public final class ListStreamsRequest implements Runnable {
     @Override
     public void run() {
         call.refreshCatalog(() -> {
-            List<StreamDefinition> streams =
-                    call.getContext().catalog().getStreams().entries().reversed();
+            List<StreamDefinition> streams = call.getContext().catalog().getStreams().entries().reversed().stream()
+                    .filter(stream -> call.getAccessKey()
+                            .rights()
+                            .coversTable(stream.table().name()))
+                    .toList();
             if (isStart != null && streams.stream().noneMatch(isStart)) {
                 call.sendResponse(ApiError.RESOURCE_NOT_FOUND.toResponse(
                         "Requested resource not found: the stream of ExclusiveStartStreamArn does not exist"));

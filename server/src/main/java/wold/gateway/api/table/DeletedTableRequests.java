@@ -22,6 +22,9 @@ public final class DeletedTableRequests {
             json.writeArrayPropertyStart("DeletedTables");
             for (DeletedTables.Entry entry :
                     call.getContext().catalog().getDeletedTables().listRetained()) {
+                if (!call.getAccessKey().rights().coversTable(entry.table().name())) {
+                    continue;
+                }
                 json.writeStartObject()
                         .writeStringProperty("TableName", entry.table().name())
                         .writeStringProperty(

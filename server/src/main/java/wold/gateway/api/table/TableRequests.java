@@ -52,7 +52,7 @@ public final class TableRequests {
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "ExclusiveStartTableName" ->
-                    startName = call.getContext().tables().resolveName(json.readString());
+                    startName = call.getContext().tables().parseNameInScope(json.readString());
                 case "Limit" -> limit = json.readInt(1, MAX_LIST_COUNT);
                 default -> throw json.createUnsupportedError();
             }
@@ -66,6 +66,7 @@ public final class TableRequests {
             List<String> names = catalog.getTables().stream()
                     .map(TableDefinition::name)
                     .filter(name -> name.compareTo(startName) > 0)
+                    .filter(call.getAccessKey().rights()::coversTable)
                     .toList();
             json.writeArrayPropertyStart("TableNames");
             names.stream().limit(limit).forEach(json::writeString);
