@@ -1,5 +1,6 @@
 package wold.gateway.log;
 
+import tools.jackson.core.io.SerializedString;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -27,6 +28,18 @@ public final class AccessLog {
             .build();
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
+
+private static final SerializedString REQUEST_ID = new SerializedString("request_id");
+private static final SerializedString CLIENT = new SerializedString("client");
+private static final SerializedString STATUS = new SerializedString("status");
+private static final SerializedString OUTCOME = new SerializedString("outcome");
+private static final SerializedString DURATION_US = new SerializedString("duration_us");
+private static final SerializedString DROPPED_LINES = new SerializedString("dropped_lines");
+private static final SerializedString TIME = new SerializedString("time");
+private static final SerializedString KEY = new SerializedString("key");
+private static final SerializedString OPERATION = new SerializedString("operation");
+private static final SerializedString TOKEN = new SerializedString("token");
+private static final SerializedString TABLES = new SerializedString("tables");
 
     private final Clock clock;
     private final Sink sink;
@@ -78,19 +91,19 @@ public final class AccessLog {
             String outcome,
             long durationMicros) {
         beginLine();
-        json.writeStringProperty("request_id", HexFormat.of().toHexDigits(requestId));
-        json.writeStringProperty("client", clientAddress);
-        writeIfPresent("key", record.accessKeyId);
-        writeIfPresent("operation", record.operation);
-        json.writeArrayPropertyStart("tables");
+        json.writeName(REQUEST_ID).writeString(HexFormat.of().toHexDigits(requestId));
+        json.writeName(CLIENT).writeString(clientAddress);
+        writeIfPresent(KEY, record.accessKeyId);
+        writeIfPresent(OPERATION, record.operation);
+        json.writeName(TABLES).writeStartArray();
         for (String name : record.tableNames) {
             json.writeString(name);
         }
         json.writeEndArray();
-        writeIfPresent("token", record.token);
-        json.writeNumberProperty("status", status);
-        json.writeStringProperty("outcome", outcome);
-        json.writeNumberProperty("duration_us", durationMicros);
+        writeIfPresent(TOKEN, record.token);
+        json.writeName(STATUS).writeNumber(status);
+        json.writeName(OUTCOME).writeString(outcome);
+        json.writeName(DURATION_US).writeNumber(durationMicros);
         json.writeEndObject().writeRaw('\n');
         batchLineCount++;
         if (batch.size() >= BATCH_BYTES) {
@@ -119,7 +132,7 @@ public final class AccessLog {
         long dropCount = unreportedDropCount.getAndSet(0);
         if (dropCount > 0) {
             beginLine();
-            json.writeNumberProperty("dropped_lines", dropCount)
+            json.writeName(DROPPED_LINES).writeNumber(dropCount)
                     .writeEndObject()
                     .writeRaw('\n');
             flushBatch(dropCount);
@@ -149,12 +162,12 @@ public final class AccessLog {
             timeMillis = wallMillis;
             timeText = TIME_FORMAT.format(Instant.ofEpochMilli(wallMillis));
         }
-        json.writeStartObject().writeStringProperty("time", timeText);
+        json.writeStartObject().writeName(TIME).writeString(timeText);
     }
 
-    private void writeIfPresent(String name, @Nullable String value) {
+    private void writeIfPresent(SerializedString name, @Nullable String value) {
         if (value != null) {
-            json.writeStringProperty(name, value);
+            json.writeName(name).writeString(value);
         }
     }
 }
