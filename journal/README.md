@@ -35,6 +35,9 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [fault-model](fault-model.md): Which wrong answers no implementation can avoid, with the executions that look alike.
 - [stale-requests](stale-requests.md): Cluster time refuses a request that has outlived its token.
 - [backup](backup.md): A snapshot is a cut in every shard's log, with before-images.
+- [encryption-at-rest](encryption-at-rest.md): Authenticated encryption of each stored record, with keys that rotate.
+- [access-log](access-log.md): Loops format lines in batches, and drop them instead of waiting.
+- [development-cluster](development-cluster.md): Three nodes in one JVM.
 - [undelete](undelete.md): A deleted table is hidden, and its retention is counted down instead of compared with a clock.
 
 ## Hot items

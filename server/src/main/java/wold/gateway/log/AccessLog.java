@@ -1,6 +1,5 @@
 package wold.gateway.log;
 
-import tools.jackson.core.io.SerializedString;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonWriteFeature;
 import wold.time.Clock;
@@ -29,17 +29,17 @@ public final class AccessLog {
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
 
-private static final SerializedString REQUEST_ID = new SerializedString("request_id");
-private static final SerializedString CLIENT = new SerializedString("client");
-private static final SerializedString STATUS = new SerializedString("status");
-private static final SerializedString OUTCOME = new SerializedString("outcome");
-private static final SerializedString DURATION_US = new SerializedString("duration_us");
-private static final SerializedString DROPPED_LINES = new SerializedString("dropped_lines");
-private static final SerializedString TIME = new SerializedString("time");
-private static final SerializedString KEY = new SerializedString("key");
-private static final SerializedString OPERATION = new SerializedString("operation");
-private static final SerializedString TOKEN = new SerializedString("token");
-private static final SerializedString TABLES = new SerializedString("tables");
+    private static final SerializedString REQUEST_ID = new SerializedString("request_id");
+    private static final SerializedString CLIENT = new SerializedString("client");
+    private static final SerializedString STATUS = new SerializedString("status");
+    private static final SerializedString OUTCOME = new SerializedString("outcome");
+    private static final SerializedString DURATION_US = new SerializedString("duration_us");
+    private static final SerializedString DROPPED_LINES = new SerializedString("dropped_lines");
+    private static final SerializedString TIME = new SerializedString("time");
+    private static final SerializedString KEY = new SerializedString("key");
+    private static final SerializedString OPERATION = new SerializedString("operation");
+    private static final SerializedString TOKEN = new SerializedString("token");
+    private static final SerializedString TABLES = new SerializedString("tables");
 
     private final Clock clock;
     private final Sink sink;
@@ -132,7 +132,8 @@ private static final SerializedString TABLES = new SerializedString("tables");
         long dropCount = unreportedDropCount.getAndSet(0);
         if (dropCount > 0) {
             beginLine();
-            json.writeName(DROPPED_LINES).writeNumber(dropCount)
+            json.writeName(DROPPED_LINES)
+                    .writeNumber(dropCount)
                     .writeEndObject()
                     .writeRaw('\n');
             flushBatch(dropCount);
