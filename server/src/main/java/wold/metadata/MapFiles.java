@@ -77,10 +77,11 @@ public final class MapFiles {
             }
         }
         for (AccessKey configured : bootstrapMap.accessKeys().values()) {
-            if (!newest.accessKeys()
-                    .getOrDefault(configured.id(), configured)
-                    .secret()
-                    .equals(configured.secret())) {
+            if (!configured.secret().equals(AccessKey.UNKNOWN_SECRET)
+                    && !newest.accessKeys()
+                            .getOrDefault(configured.id(), configured)
+                            .secret()
+                            .equals(configured.secret())) {
                 throw new IllegalArgumentException(
                         "secret_access_key is not the secret of access_key_id=" + configured.id()
                                 + ". Restore it, and replace the key with `wold key add` and `wold key revoke`");

@@ -17,6 +17,7 @@ import wold.gateway.api.ArnScope;
 import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;
 import wold.gateway.http.Response;
+import wold.gateway.signature.SignatureHeaders;
 import wold.item.ConflictMode;
 import wold.item.ShardRanges;
 import wold.item.TableDefinition;
@@ -140,7 +141,7 @@ public final class GatewayFixture implements Clock {
     Reply call(String operation, byte[] body) {
         List<Response> responses = new ArrayList<>();
         long arrivalMillis = arrivals.clusterClock().getMillis();
-        api.execute("DynamoDB_20120810." + operation, accessKey, new ApiRequest() {
+        api.execute(SignatureHeaders.formatTarget(operation), accessKey, new ApiRequest() {
             private boolean released;
 
             @Override

@@ -71,7 +71,7 @@ final class ControlPlaneCluster implements Clock {
     long messageCount;
     final Set<Integer> metadataSenderIds = new HashSet<>();
 
-    private final ClusterMap bootstrapMap;
+    ClusterMap bootstrapMap;
     private final SortedMap<Integer, FakeNode> runningNodes = new TreeMap<>();
     private List<Runnable> tasks = new ArrayList<>();
     private long nowMillis;

@@ -104,6 +104,17 @@ class RevokedKeyTest {
     }
 
     @Test
+    void usesStoredSecretIfConfiguredOneCannotBeDecrypted() {
+        cluster.awaitStatus(
+                callback -> catalog.createTable(CatalogTest.createDefinition("events", false, null), callback));
+        cluster.bootstrapMap = cluster.bootstrapMap.withAccessKey(
+                ControlPlaneCluster.INITIAL_KEY.withSecret(AccessKey.UNKNOWN_SECRET));
+
+        cluster.startNode(Topologies.createMember("c", 1));
+        assertThat(cluster.getHost(6).getMap().accessKeys()).containsValue(ControlPlaneCluster.INITIAL_KEY);
+    }
+
+    @Test
     void refusesToStartWithAnEditedSecret() {
         cluster.awaitStatus(
                 callback -> catalog.createTable(CatalogTest.createDefinition("events", false, null), callback));
