@@ -57,3 +57,64 @@ On 58adcd6, the simulator passed 4,000 seeds from 8,000,000, and so did a histor
 - L11: `UpgradeTest.reportsNoMismatchForATokenWhoseTableLeftNoDefinition` gets the mismatch there.
 - H86: `UpgradeTest.movesShardsToTheSameNodeAgainAfterARollbackAndAReboot` times out there, run without the rollback command, which that release lacks. No test rolls back across a recovery.
 - L70 and H17: their new tests need that command, so they cannot run on f33c1e6. The expected failures that they replace failed there.
+
+## One sync, encryption, indexes and deferred Prepares
+
+A model tester that had written none of these changes read them, and recorded histories on real processes. The host was overloaded, so the runs say nothing about speed.
+Except in `./wold check`, key rotations and purges ran throughout. Except there and in the upgrade, every table had three local indexes, whose queries were part of the history. Tables were exclusive, pipelined or switching.
+No history has a violation. The request counts include attempts that found their node down.
+
+| commit | cluster | requests | faults |
+| --- | --- | --- | --- |
+| 86b92c0 | 3 nodes, TLS | 147,628 | 25: kills, pauses, partitions, packet loss, reboots of all nodes |
+| 86b92c0 | 3 nodes of 0.3.0, killed, upgraded and then encrypted under load | 105,114 | 9: a damaged last frame in a restart of all nodes, an old disk, pauses, stops |
+| 86b92c0 | 3 nodes of one loop, beside 13,000 offered purchases/s; 1.1 million commits audited | 41,726 | 6: restarts, isolations |
+| c96af3e | The same, beside 14,000/s; 2.3 million commits audited | 58,109 | 7: kills, pauses |
+| c96af3e | 6 nodes | 162,088 | 29: kills, pauses, partitions, an old and an empty disk, a damaged frame |
+| c96af3e | `./wold check --seed 4201 --seconds 180 --loops 1 --shards 24` | 184,185 replies | its random schedule |
+| 38e9642 | 3 nodes, TLS, streams | 114,264 | 15: kills, pauses, an isolation, old and empty disks |
+| 38e9642 | 6 nodes, five replicas, streams | 65,704 | 18: kills, pauses, partitions |
+| 3ff3f25 | 3 nodes, TLS, streams | 51,440 | 6: kills, isolations |
+| 3ff3f25 | 6 nodes, streams | 46,456 | 10: kills, pauses, isolations, empty disks |
+
+After each run with streams, every old image equalled the item's previous new image, the last image equalled the item, and each `RecordCount` equalled its transaction's records.
+
+- A wrong, empty or missing master key stops the node with a clear message, and changes no file. A disk copy from before a rotation starts only with the old key. A node with a damaged keyring catches up from its peers.
+- Counters stayed exact through those faults and `cluster restart`. No file held the counters' marker string in plaintext.
+- 1,440 random queries of tables and indexes, over all nine pairs of key types, matched a model.
+- Not tried: power loss, encrypted backups, and the rings of attempts, which were reverted.
+
+### What one sync can lose
+
+With c down, a and b commit a write and are killed. Then b reboots with its last frame damaged, and starts beside c. Later a reboots. One run each:
+
+| damage in b | b's option | a's disk | without a | the write |
+| --- | --- | --- | --- | --- |
+| first 512 bytes, or the whole frame | none | intact | waits | kept |
+| first 512 bytes | `--trust-disk` | intact | waits | kept |
+| the whole frame | `--trust-disk` | intact | serves | **lost**; 0.3.0 waits and keeps it |
+| first 512 bytes | none | empty | waits | **lost**, without an operator's consent |
+
+So one damaged site loses nothing under default settings: its vote counts only if every voter agrees, and another site has the commit. Both losses are among the
+[undetectable faults](../docs/guarantees.md#undetectable-faults). At low load a frame is one block of 4 KiB, so both copies of its header are lost together.
+
+### A confirmed deletion that a reset undid
+
+Two of 299 seeds of `ShardResetTest` failed. A reset committed a table's deletion from a deposed leader's log, and then replaced the map by the cached one. The resend of that
+write was replayed, so the caller got OK for a table that stayed active. `MapWriter` now reads the map after a resent write, and reports an unknown outcome if its generation has changed.
+A first send is not covered: two sites would have to lose their disks and be recovered within its 2 s.
+
+Afterwards seed 99 of 299 fails on 38e9642, by a rule that does not apply. Its token had committed only on the lost disks, and the test skips the token wait, so the resend is evaluated again and is cancelled.
+
+### Review of the changed tests
+
+| test | verdict |
+| --- | --- |
+| `DiskFaultTest` expects `UNCERTAIN_END` | Weaker, as the guarantee is. With `OldCopyTest`, it still proves that `--trust-disk` accepts no partial frame |
+| `TimestampChecker` after a reset | It exempted old commits even from bounds of the new generation. Restored: only bounds from before the reset are exempt |
+| `SeedRunner` synchronizes wrong clocks | It did so for any offset, even 1 ms. Restored for offsets up to half a token window; seeds 3,000 to 4,499 pass |
+| `VoteTimeoutTest` | A test of a hot write with slow messages was deleted with the Deferral message. Restored, and it passes |
+| `ClusterInspector` ignores clock entries | As strict: every other entry must be applied everywhere, and each replica's resolved timestamp must still advance |
+| `NodeLimitTest` sums three seeds | Accepted. It adds no tolerance, although one seed can now be negative |
+| `SnapshotTest`, `ConditionalCommitTest`, `LargeItemTest` | They reach their states in another way, and assert the same results |
+| `ClusterMapTest`, `StripeSenderTest` | Stricter |
