@@ -20,8 +20,7 @@ import wold.time.Clock;
  * <p>Writes also wait while they are ahead of the running checkpoint.
  *
  * <p>The backlog of a failover or a pause drains by itself, and refusing it would make it late. So a loop earns burst credit
- * while it has no backlog. Until a backlog has used that up, only the budget applies, and writes may wait twice as long
- * (journal/leader-changes.md).
+ * while it has no backlog. Until a backlog has used that up, only the budget applies (journal/leader-changes.md).
  */
 public final class AdmissionQueue {
     /** Allows larger batches, and a sixth more capacity, than a budget of 2 ms (journal/load-control.md). */
@@ -140,10 +139,9 @@ public final class AdmissionQueue {
     public void finishIteration() {
         if (!writes.isEmpty()) {
             long nowNanos = clock.getNanos();
-            long waitLimitNanos = hasBurstCredit() ? 2 * maxWaitNanos : maxWaitNanos;
             while (!writes.isEmpty()
                     && policy.checkQueuedWrite(
-                                    nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, waitLimitNanos)
+                                    nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, maxWaitNanos)
                             != null) {
                 retryWrite(writes.removeFirst(), Decision.REFUSE);
             }

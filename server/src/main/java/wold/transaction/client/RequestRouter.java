@@ -57,9 +57,6 @@ public final class RequestRouter {
 
         int timerId;
         int sendCount;
-        /** The transmissions that a leader's queue has refused. A write can wait there for longer than the resend interval. */
-        int queueRefusalCount;
-
         int targetId = PeerStatus.NO_NODE;
         long sendNanos;
         /** Whether the last transmission has had no answer. */
@@ -218,11 +215,6 @@ public final class RequestRouter {
             // The next check resends it, with a newer map if that has arrived and still authorizes it.
             pending.outstanding = false;
             return;
-        }
-        if (result instanceof Result.Refused refused
-                && refused.refusal() == Refusal.WRITE_QUEUE
-                && ++pending.queueRefusalCount == pending.sendCount) {
-            pending.mayHaveStarted = false;
         }
         // Only a token's attempt or commit causes this refusal, and every further transmission would get it too.
         boolean isReplayRefusal = pending.request instanceof Request.Submit
