@@ -60,6 +60,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [failure-detection](failure-detection.md): One failure detector, whose timeout falls again after a stall.
 - [failover](failover.md): A warm-up compiles the code of a failover before it is needed.
 - [site-loss-at-peak](site-loss-at-peak.md): Followers cache the working set, and a backlog waits at the gateways during an election.
+- [leader-changes](leader-changes.md): A failover's backlog may drain, and one failed node of four moves only its own leaders.
 - [node-return](node-return.md): A returning node takes clients only when it can serve them, and leaders slowly.
 - [stable-leadership](stable-leadership.md): Timeouts and the site order adapt to slow machines.
 - [dead-node](dead-node.md): One dead leader node moves all leaders to the second site.

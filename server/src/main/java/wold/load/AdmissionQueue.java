@@ -140,8 +140,7 @@ public final class AdmissionQueue {
         if (!writes.isEmpty()) {
             long nowNanos = clock.getNanos();
             while (!writes.isEmpty()
-                    && policy.checkQueuedWrite(
-                                    nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, maxWaitNanos)
+                    && policy.checkQueuedWrite(nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, maxWaitNanos)
                             != null) {
                 retryWrite(writes.removeFirst(), Decision.REFUSE);
             }
