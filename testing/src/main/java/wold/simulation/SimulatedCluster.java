@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import wold.catalog.Catalog;
+import wold.gateway.log.AccessLog;
 import wold.item.ConflictMode;
 import wold.item.ShardRanges;
 import wold.item.TableDefinition;
@@ -48,6 +49,7 @@ public final class SimulatedCluster {
     public final ShardRanges ranges;
     public final List<SimulatedMachine> machines = new ArrayList<>();
     public final SimulatedNetwork network;
+    public AccessLog.Sink accessLogSink = (_, _) -> {};
     public final FaultPoints faultPoints;
 
     /** Whether a background task is blocked on the stack. One at a time keeps the others from outlasting it. */

@@ -46,7 +46,7 @@ public final class SimulatedGateway {
                 GatewayExtensions.NONE,
                 GatewaySettings.DEFAULT,
                 new HttpMemory(HTTP_MEMORY_BYTES, 1),
-                (_, _) -> {});
+                (lines, onDropped) -> loop.process.cluster.accessLogSink.writeLines(lines, onDropped));
     }
 
     Optional<SimulatedSocket> findIdleSocket() {

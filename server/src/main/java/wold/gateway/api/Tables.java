@@ -43,12 +43,19 @@ public final class Tables {
         Call current = Objects.requireNonNull(call, "a table can be resolved only while a call is prepared");
         AccessRecord accessRecord = current.getAccessRecord();
         accessRecord.addTable(name);
-        if (table != null && table.options().logsAccess()) {
+        if (table == null ? wasLoggedBeforeDeletion(name) : table.options().logsAccess()) {
             accessRecord.enableLogging();
         }
         if (!current.getAccessKey().rights().coversTable(name)) {
             throw new AccessDeniedException(current.getAccessKey(), "access table " + name);
         }
+    }
+
+    /** The replay of a token can return an item of a deleted table. */
+    private boolean wasLoggedBeforeDeletion(String name) {
+        return catalog.getDeletedTables().entries().stream()
+                .anyMatch(entry -> entry.table().name().equals(name)
+                        && entry.table().options().logsAccess());
     }
 
     /** Returns a counter that changes whenever a request obtains a schema, which may be outdated. */

@@ -3,6 +3,7 @@ package wold.simulation.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,7 @@ import wold.item.KeySchema;
 import wold.item.Value;
 import wold.simulation.ItemModel;
 import wold.simulation.Scenario;
+import wold.simulation.SimulatedApi;
 import wold.simulation.SimulatedHttpClient;
 import wold.simulation.SimulatedLoop;
 import wold.simulation.SimulatedMachine;
@@ -19,12 +21,7 @@ import wold.simulation.workload.StreamConsumer;
 class StreamTest {
     private final Scenario scenario = new Scenario();
     private final SimulatedHttpClient client = new SimulatedHttpClient(scenario.cluster);
-    private final String arn = client.awaitSuccess("CreateTable", """
-            {'TableName':'changes','KeySchema':[{'AttributeName':'pk','KeyType':'HASH'},{'AttributeName':'sk','KeyType':'RANGE'}],
-            'AttributeDefinitions':[{'AttributeName':'pk','AttributeType':'S'},{'AttributeName':'sk','AttributeType':'S'}],
-            'StreamSpecification':{'StreamEnabled':true,'StreamViewType':'NEW_AND_OLD_IMAGES'}}""")
-            .at("/TableDescription/LatestStreamArn")
-            .asString();
+    private final String arn = createStreamedTable();
     private final String shardId = findShardId();
 
     @Test
@@ -38,6 +35,30 @@ class StreamTest {
         assertThat(new StreamConsumer(scenario.cluster, arn).drainStream())
                 .map(record -> record.at("/transaction/RecordCount").asInt())
                 .containsExactlyInAnyOrder(1, 2, 2);
+    }
+
+    @Test
+    void logsTheReadsOfADeletedTablesStream() {
+        putVersions(0, 1);
+        client.awaitSuccess("UpdateTable", "{'TableName':'changes','AccessLogEnabled':true}");
+        client.awaitSuccess("DeleteTable", "{'TableName':'changes'}");
+        scenario.scheduler.runFor(5 * SECOND);
+        var accessLog = new StringBuilder();
+        scenario.cluster.accessLogSink = (lines, _) -> accessLog.append(new String(lines, StandardCharsets.US_ASCII));
+
+        assertThat(readRecords(createIterator("'TRIM_HORIZON'"))).hasSize(1);
+        client.awaitSuccess("DescribeTransaction", "{'ClientRequestToken':'token'}");
+        assertError(
+                "TransactWriteItems",
+                "{'TransactItems':[{'Put':" + formatPut("a", 0) + "}]}",
+                "ResourceNotFoundException");
+        scenario.scheduler.runFor(SECOND);
+
+        assertThat(accessLog)
+                .contains(
+                        "DescribeTransaction",
+                        "TransactWriteItems",
+                        "\"operation\":\"GetRecords\",\"tables\":[\"changes\"]");
     }
 
     @Test
@@ -170,6 +191,17 @@ class StreamTest {
 
     private static String formatAfter(JsonNode record) {
         return "'AFTER_SEQUENCE_NUMBER','SequenceNumber':" + record.at("/dynamodb/SequenceNumber");
+    }
+
+    /** The HTTP client would draw a timeout, and its resend would find the table. */
+    private String createStreamedTable() {
+        new SimulatedApi(scenario.cluster).sendRequest("CreateTable", """
+            {'TableName':'changes','KeySchema':[{'AttributeName':'pk','KeyType':'HASH'},{'AttributeName':'sk','KeyType':'RANGE'}],
+            'AttributeDefinitions':[{'AttributeName':'pk','AttributeType':'S'},{'AttributeName':'sk','AttributeType':'S'}],
+            'StreamSpecification':{'StreamEnabled':true,'StreamViewType':'NEW_AND_OLD_IMAGES'}}""");
+        return client.awaitSuccess("DescribeTable", "{'TableName':'changes'}")
+                .at("/Table/LatestStreamArn")
+                .asString();
     }
 
     private String formatIteratorRequest(String type) {

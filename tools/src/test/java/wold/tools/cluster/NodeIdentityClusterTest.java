@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import wold.node.config.NodeConfig;
 import wold.node.monitoring.NodeReport;
 
 /** Real node processes that start with the id of another node, or the data directory of another cluster. */
@@ -57,6 +58,8 @@ class NodeIdentityClusterTest {
                             .replace(":" + (basePort + 7), ":" + (basePort + 9))
                             .replace("site = \"b\"", "site = \"a\""));
             Files.move(directory.resolve("b1/data"), directory.resolve("b1/original"));
+            // A new machine has no witness. One with a position would invalidate the configured access key.
+            Files.delete(NodeConfig.readFile(configFile).getWitnessFile());
             cluster.startNode("b1");
             assertThat(
                             Polling.waitUntil(

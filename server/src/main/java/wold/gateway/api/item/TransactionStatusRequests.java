@@ -3,11 +3,14 @@ package wold.gateway.api.item;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import wold.catalog.Catalog;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.Parameters;
 import wold.item.Digest;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
+import wold.metadata.DeletedTables;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
@@ -64,7 +67,10 @@ public final class TransactionStatusRequests {
         Digest token = call.getContext().digests().digestToken(text);
         call.getAccessRecord().setToken(text);
         // A token's outcome can hold an item of any table.
-        if (call.getContext().catalog().getTables().stream()
+        Catalog catalog = call.getContext().catalog();
+        if (Stream.concat(
+                        catalog.getTables().stream(),
+                        catalog.getDeletedTables().entries().stream().map(DeletedTables.Entry::table))
                 .anyMatch(table -> table.options().logsAccess())) {
             call.getAccessRecord().enableLogging();
         }

@@ -8,6 +8,7 @@ import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.item.ShardRanges;
 import wold.item.StreamDefinition;
+import wold.item.TableDefinition;
 import wold.transaction.changelog.RecordPage;
 
 /** GetRecords. Beyond DynamoDB's members, a record names its transaction, and a page has a resolved timestamp. */
@@ -52,6 +53,12 @@ public final class GetRecordsRequest implements Runnable {
                 .orElseThrow(GetShardIteratorRequest::createMissingStreamError);
         // Any key can present an iterator, so its table is checked like a named one.
         call.getContext().tables().resolveName(stream.table().name());
+        TableDefinition liveTable =
+                call.getContext().catalog().getTable(stream.table().name());
+        // A stream outlives its table, and with it the setting of the access log.
+        if (liveTable == null || liveTable.id() != stream.table().id()) {
+            call.getAccessRecord().enableLogging();
+        }
     }
 
     @Override
