@@ -117,6 +117,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 ## Runs and checks
 
 - [checks-of-0.4.0](checks-of-0.4.0.md): The comparison with 0.3.0, the reproduction scripts, and what independent model testers found.
+- [stream-and-rights-checks](stream-and-rights-checks.md): A model tester's checks of streams under faults, limited keys and the access log.
 - [simulator](simulator.md): A deterministic simulator runs the production classes, and a checker reads its histories.
 - [measurements](measurements.md): Runs on one machine.
 - [failover-runs](failover-runs.md): Runs of faults under load on one machine.
