@@ -87,7 +87,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: wold, instance: a0}
             exp_annotations:
-              summary: The disk is full, or checkpoints lag. Free space or add nodes.
+              summary: The disk is full, or checkpoints lag. Free space, shorten the stream retention or add nodes.
       - alertname: WoldDiskFilling
         eval_time: 20m
         exp_alerts:

@@ -36,7 +36,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The disk is full, or checkpoints lag. Free space or add nodes.
+          summary: The disk is full, or checkpoints lag. Free space, shorten the stream retention or add nodes.
       - alert: WoldDiskFilling
         # A node refuses writes below its reserve of 512 MiB plus its write buffers.
         expr: predict_linear(wold_disk_free_bytes[6h], 24 * 3600) < 512 * 2^20 + max_over_time(wold_write_buffer_bytes[6h])
