@@ -57,7 +57,7 @@ public record CatalogChanges(
                 return new Outcome(map, MapStatus.ALREADY_EXISTS);
             }
             return view == null
-                    ? Outcome.accept(StreamChanges.markDisabling(map.withTable(changed), table.id()))
+                    ? Outcome.accept(StreamChanges.markDisabling(map.withTable(changed), table))
                     : Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, addStream(map, changed, view));
         }
         // A full map must still allow clearing the protection, and removing tags.
@@ -76,7 +76,7 @@ public record CatalogChanges(
         if (table.state() == State.UNDELETING) {
             return map.withTable(table.withState(table.id(), State.ACTIVE));
         }
-        ClusterMap changed = StreamChanges.markDisabling(map, table.id())
+        ClusterMap changed = StreamChanges.markDisabling(map, table)
                 .withoutTable(table.name())
                 .withTableDeletions(map.tableDeletions().withDeletion(table));
         return table.state() == State.PURGING
@@ -152,7 +152,11 @@ public record CatalogChanges(
         return Outcome.acceptIfSmallerThan(
                 MAX_MAP_BYTES,
                 map,
-                map.withTable(undeleted).withDeletedTables(map.deletedTables().withoutTable(table.id())));
+                StreamChanges.resumeStream(
+                                map.withTable(undeleted),
+                                table,
+                                context.loop().clock().getWallMillis())
+                        .withDeletedTables(map.deletedTables().withoutTable(table.id())));
     }
 
     public Outcome renameTables(ClusterMap map, List<TablePublication> publications) {

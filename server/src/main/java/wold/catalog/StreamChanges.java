@@ -47,12 +47,27 @@ public final class StreamChanges {
         return map.withMinNextTableId(stream.id() + 1).withStreams(map.streams().withStream(stream));
     }
 
-    static ClusterMap markDisabling(ClusterMap map, int tableId) {
+    /** Gives an undeleted table a new stream if its deletion has disabled one. */
+    static ClusterMap resumeStream(ClusterMap map, TableDefinition table, long wallMillis) {
         return map.streams()
-                .findLatestStream(tableId)
+                .findLatestStream(table.id())
+                .filter(stream -> !stream.table().isActive())
+                .map(stream -> addStream(map, table, stream.view(), wallMillis))
+                .orElse(map);
+    }
+
+    static ClusterMap markDisabling(ClusterMap map, TableDefinition table) {
+        return map.streams()
+                .findLatestStream(table.id())
                 .filter(StreamDefinition::isOpen)
-                .map(stream ->
-                        map.withStreams(map.streams().withStream(stream.withState(State.DISABLING, stream.bounds()))))
+                .map(stream -> map.withStreams(map.streams()
+                        .withStream(new StreamDefinition(
+                                stream.id(),
+                                stream.table().withState(table.id(), table.state()),
+                                stream.view(),
+                                stream.creationMillis(),
+                                State.DISABLING,
+                                stream.bounds()))))
                 .orElse(map);
     }
 

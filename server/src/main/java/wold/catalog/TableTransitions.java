@@ -50,9 +50,9 @@ public final class TableTransitions {
                 .findFirst()
                 .orElse(null);
         BiConsumer<Integer, Consumer<Result>> drop = (shard, onResult) -> database.dropTable(tableId, shard, onResult);
-        StreamDefinition stream = map.streams()
-                .findLatestStream(tableId)
-                .filter(StreamDefinition::isChanging)
+        StreamDefinition stream = map.streams().entries().stream()
+                .filter(candidate -> candidate.table().id() == tableId && candidate.isChanging())
+                .findFirst()
                 .orElse(null);
         if (stream != null) {
             new StreamTransition(context, database.getStreams(), metadata, stream, status -> {

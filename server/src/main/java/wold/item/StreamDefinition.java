@@ -4,7 +4,7 @@ package wold.item;
  * A stream as the metadata group stores it. It outlives its table.
  *
  * @param id from the sequence of table ids
- * @param table has only the id, the name and the keys
+ * @param table has only the id, the name, the keys, and the state in which it disabled the stream
  * @param creationMillis differs between the streams of a cluster
  */
 public record StreamDefinition(

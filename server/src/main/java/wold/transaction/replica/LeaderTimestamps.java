@@ -50,6 +50,10 @@ public final class LeaderTimestamps {
         clock.advanceTo(lastTimestamp, markClock.getNanos());
     }
 
+    public long getLastTimestamp() {
+        return lastTimestamp;
+    }
+
     /** Returns the timestamp of the next yes vote or plain write, which exceeds every earlier one. May append an entry. */
     public long assignTimestamp() {
         advanceTo(readClock());

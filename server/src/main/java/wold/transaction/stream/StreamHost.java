@@ -73,7 +73,10 @@ public final class StreamHost implements MessageHandler {
             case StreamRequest.Read read -> {
                 var caller = new Caller(senderId, loopIndex, requestId, 0, deadlineMillis, 0, read.mapVersion());
                 Runnable submitRead = () -> reader.submitRead(address, caller, read, sendReply);
-                if (replica.requestApply()) {
+                if (read.needsLeader()) {
+                    // The last position must follow the transactions that were reported and are not installed yet.
+                    awaitResolution(replica, deadlineMillis, submitRead);
+                } else if (replica.requestApply()) {
                     timers.scheduleTask(0, submitRead);
                 } else {
                     submitRead.run();
@@ -90,16 +93,26 @@ public final class StreamHost implements MessageHandler {
         Command.SetStream command = requested.withTimestamp(leader.timestamps.assignTimestamp());
         leader.appendCommand(command, true);
         long changeTimestamp = leader.setStream(command).timestamp();
+        awaitResolution(
+                replica,
+                deadlineMillis,
+                () -> sendReply.accept(new StreamResult.Changed(
+                        changeTimestamp, leader.state.getTimestamps().getLastTimestamp())));
+    }
+
+    /** Runs {@code action} once the leader has applied the writes and votes of its current tail, unless its term or the deadline ends first. */
+    private void awaitResolution(LocalReplica replica, long deadlineMillis, Runnable action) {
+        ShardLeader leader = Objects.requireNonNull(replica.getLeader());
+        long tailTimestamp = leader.timestamps.getLastTimestamp();
         timers.repeatUntil(RESOLUTION_POLL_MILLIS, () -> {
             if (!leader.isServing() || timers.getNowMillis() > deadlineMillis) {
                 return true;
             }
-            if (leader.state.computeResolvedTimestamp() < command.timestamp()) {
+            if (leader.state.computeResolvedTimestamp() < tailTimestamp) {
                 replica.requestApply();
                 return false;
             }
-            sendReply.accept(new StreamResult.Changed(
-                    changeTimestamp, leader.state.getTimestamps().getLastTimestamp()));
+            action.run();
             return true;
         });
     }

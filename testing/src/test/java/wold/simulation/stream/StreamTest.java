@@ -137,6 +137,31 @@ class StreamTest {
     }
 
     @Test
+    void givesAnUndeletedTableANewStream() {
+        JsonNode tableId =
+                client.awaitSuccess("DeleteTable", "{'TableName':'changes'}").at("/TableDescription/TableId");
+        client.awaitSuccess("UndeleteTable", "{'TableName':'changes','TableId':" + tableId + "}");
+        putVersions(0, 1);
+        String newArn = client.awaitSuccess("DescribeTable", "{'TableName':'changes'}")
+                .at("/Table/LatestStreamArn")
+                .asString();
+
+        assertThat(new StreamConsumer(scenario.cluster, newArn).drainStream()).hasSize(1);
+        assertThat(new StreamConsumer(scenario.cluster, arn).drainStream()).isEmpty();
+    }
+
+    @Test
+    void startsLatestAfterAReportedTransaction() {
+        client.awaitSuccess(
+                "TransactWriteItems",
+                "{'TransactItems':[{'Put':%s},{'Put':%s}]}".formatted(formatPut("a", 0), formatPut("b", 0)));
+        String iterator = createIterator("'LATEST'");
+        putVersions(1, 2);
+
+        assertThat(readRecords(iterator)).map(StreamTest::getVersion).containsExactly(1);
+    }
+
+    @Test
     void refusesInvalidAndExpiredIterators() {
         String iterator = createIterator("'LATEST'");
         for (String invalid :

@@ -1,0 +1,147 @@
+package wold.client.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.protocols.jsoncore.JsonNode;
+
+/** Reads a mock with two shards, whose iterators are the keys of {@link #pageByIterator}. */
+class TransactionReaderTest {
+    private static final List<String> TABLES = List.of("table/accounts/stream/1");
+
+    private final Map<String, String> pageByIterator = new ConcurrentHashMap<>();
+    private HttpServer server;
+    private StreamConnection connection;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", this::handleRequest);
+        server.start();
+        connection = new StreamConnection(
+                List.of(List.of(
+                        URI.create("http://127.0.0.1:" + server.getAddress().getPort()))),
+                "us-east-1",
+                StaticCredentialsProvider.create(AwsBasicCredentials.create("id", "secret")),
+                HttpClient.newHttpClient());
+        pageByIterator.put("a", formatPage(5, "a2", formatRecord("3", 20), formatRecord("1", 10)));
+        pageByIterator.put("a2", formatPage(30, "", formatRecord("2", 10), formatRecord("4", 35)));
+        pageByIterator.put("b", formatPage(40, "", formatRecord("1", 10), formatRecord("3", 20)));
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void deliversWholeTransactionsInOrderUntilTheEarliestShardEnd() throws InterruptedException {
+        assertThat(readAll(openReader()))
+                .map(TransactionReaderTest::describeTransaction)
+                .containsExactly("1:2", "2:1", "3:2");
+    }
+
+    @Test
+    void resumesBetweenTransactionsWithEqualTimestamps() throws InterruptedException {
+        var position =
+                StreamPosition.parseText(readAll(openReader()).get(0).position().toString());
+
+        assertThat(readAll(TransactionReader.resumeReader(connection, TABLES, position)))
+                .map(TransactionReaderTest::describeTransaction)
+                .containsExactly("2:1", "3:2");
+        assertThatThrownBy(
+                        () -> TransactionReader.resumeReader(connection, List.of("table/accounts/stream/2"), position))
+                .hasMessageContaining("other streams");
+    }
+
+    @Test
+    void replacesAnExpiredIteratorAfterItsLastRecord() throws InterruptedException {
+        pageByIterator.put("a after 1", pageByIterator.put("a2", "{'__type':'#ExpiredIteratorException'}"));
+
+        assertThat(readAll(openReader()))
+                .map(TransactionReaderTest::describeTransaction)
+                .containsExactly("1:2", "2:1", "3:2");
+    }
+
+    @Test
+    void failsAtExpiredRecords() {
+        pageByIterator.put("a2", "{'__type':'#TrimmedDataAccessException','message':'trimmed'}");
+
+        assertThatThrownBy(() -> readAll(openReader())).hasMessageContaining("trimmed");
+    }
+
+    private TransactionReader openReader() throws InterruptedException {
+        return TransactionReader.openReader(connection, TABLES, TransactionReader.Start.OLDEST);
+    }
+
+    private static List<StreamTransaction> readAll(TransactionReader reader) throws InterruptedException {
+        try (reader) {
+            List<StreamTransaction> transactions = new ArrayList<>();
+            for (int pollCount = 0; pollCount < 10 && !reader.isEnded(); pollCount++) {
+                transactions.addAll(reader.pollTransactions(Duration.ofSeconds(10)));
+            }
+            assertThat(reader.isEnded()).isTrue();
+            return transactions;
+        }
+    }
+
+    private static String describeTransaction(StreamTransaction transaction) {
+        return transaction.records().get(0).getKeys().get("id").n() + ":"
+                + transaction.records().size();
+    }
+
+    private static String formatRecord(String id, long timestamp) {
+        return "{'dynamodb':{'SequenceNumber':'%s','Keys':{'id':{'N':'%s'}}},'transaction':{'Id':'%s','CommitTimestamp':'%d'}}"
+                .formatted(id, id, id, timestamp);
+    }
+
+    private static String formatPage(long resolvedTimestamp, String nextIterator, String... records) {
+        return "{'Records':[%s],'ResolvedTimestamp':'%d'%s}"
+                .formatted(
+                        String.join(",", records),
+                        resolvedTimestamp,
+                        nextIterator.isEmpty() ? "" : ",'NextShardIterator':'" + nextIterator + "'");
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        Map<String, JsonNode> request =
+                JsonNode.parser().parse(exchange.getRequestBody()).asObject();
+        String response;
+        if (request.containsKey("ShardIterator")) {
+            response = pageByIterator.get(request.get("ShardIterator").text());
+        } else if (request.containsKey("ShardId")) {
+            response = "{'ShardIterator':'%s%s'}"
+                    .formatted(
+                            request.get("ShardId").text(),
+                            request.containsKey("SequenceNumber")
+                                    ? " after " + request.get("SequenceNumber").text()
+                                    : "");
+        } else {
+            response = """
+                    {'StreamDescription':{'StreamArn':'%s','TableName':'accounts','StartTimestamp':'0','CurrentTimestamp':'50',
+                    'RetentionSeconds':60,'Shards':[{'ShardId':'a'},{'ShardId':'b'}]}}""".formatted(request.get("StreamArn").text());
+        }
+
+        exchange.sendResponseHeaders(response.contains("__type") ? 400 : 200, response.length());
+        exchange.getResponseBody().write(response.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+        exchange.close();
+    }
+}
