@@ -37,6 +37,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [stale-requests](stale-requests.md): Cluster time refuses a request that has outlived its token.
 - [backup](backup.md): A snapshot is a cut in every shard's log, with before-images.
 - [encryption-at-rest](encryption-at-rest.md): Authenticated encryption of each stored record, with keys that rotate.
+- [flat-commit-path](flat-commit-path.md): Rings addressed by log index gained nothing, and the aim of 14 µs was missed.
 - [access-log](access-log.md): Loops format lines in batches, and drop them instead of waiting.
 - [development-cluster](development-cluster.md): Three nodes in one JVM.
 - [undelete](undelete.md): A deleted table is hidden, and its retention is counted down instead of compared with a clock.
@@ -331,3 +332,4 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 
 - [T3 to T8](bugs/t3-t8-loosened-fault-tests.md): Fault tests that had been loosened.
 - [T6](bugs/t6-catch-up-timeouts.md): A catch-up after a memory snapshot never ended, or was paced while commits waited.
+- [pin-loop-aborts-snapshot](bugs/pin-loop-aborts-snapshot.md): Open. A replica with an outdated configuration never catches up.

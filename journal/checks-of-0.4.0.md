@@ -24,6 +24,19 @@ The cause of the miss is unknown. One run with [commit timestamps](commit-timest
 | % within 1 s | 99.999, 99.998, 99.999 | 99.999 each |
 | p50 ms | 81, 84, 83 | 83, 81, 81 |
 
+### With two paths, one sync and encryption
+
+The same commands, in three alternating runs. Every audit passed. **The targets of 33 and 55 µs are missed.**
+
+| one node per site, 140,000/s | 0.3.0 | 5c3dc1f8 |
+| --- | --- | --- |
+| CPU µs per transaction | 88.3, 71.0, 76.0 | 69.5, 69.7, 64.1 |
+| % within 1 s | **86.543**, 99.997, 99.987 | 99.990, **99.432**, 99.997 |
+| p50 ms | 135, 78, 86 | 98, 103, 87 |
+| p99 ms | 5,001, 202, 258 | 273, 695, 238 |
+
+The host withheld 87 CPU seconds in the first run of 0.3.0. It withheld under 1 s in the missed run of 5c3dc1f8, which had 65,409 refusals.
+
 ## Reproduction scripts
 
 Of the 126 scripts that reproduce bugs of 0.2.0 on real processes, 121 passed on 467d5c4. The Java driver of twelve ran as a copy that derives the old tokens itself, since `deriveToken` is gone.
@@ -118,3 +131,9 @@ Afterwards seed 99 of 299 fails on 38e9642, by a rule that does not apply. Its t
 | `NodeLimitTest` sums three seeds | Accepted. It adds no tolerance, although one seed can now be negative |
 | `SnapshotTest`, `ConditionalCommitTest`, `LargeItemTest` | They reach their states in another way, and assert the same results |
 | `ClusterMapTest`, `StripeSenderTest` | Stricter |
+
+These later changes have no independent review:
+
+- `StreamTest` creates its table without the simulated client's random timeout, after which the resend found the table.
+- `NodeIdentityClusterTest` deletes the witness of the node that poses as a new machine. If a replica had arrived before the kill, that witness made the node refuse the configured key.
+- `LargeItemTest.chargesAndBoundsLargeWritesInTheAdmissionQueue` disables the burst allowance in its setup.
