@@ -37,6 +37,16 @@ The same commands, in three alternating runs. Every audit passed. **The targets 
 
 The host withheld 87 CPU seconds in the first run of 0.3.0. It withheld under 1 s in the missed run of 5c3dc1f8, which had 65,409 refusals.
 
+| four nodes per site with TLS, 100,000/s | 0.3.0 | c1e0d269 |
+| --- | --- | --- |
+| CPU µs per transaction | 139.4, 114.5, 117.2 | 113.5, 106.9, 96.7 |
+| % within 1 s | **90.479**, 99.964, 99.980 | **99.085**, **99.896**, 99.982 |
+| % of hot purchases | 83.9, 98.2, 99.0 | 76.9, 94.8, 99.1 |
+| p50 ms | 90, 83, 85 | 134, 112, 107 |
+| p99 ms | 5,001, 259, 253 | 948, 359, 284 |
+
+The host withheld 33 CPU seconds in the first run of 0.3.0. In both tables, the medians of CPU differ by less than the range of 0.3.0, and the latency is higher.
+
 ## Reproduction scripts
 
 Of the 126 scripts that reproduce bugs of 0.2.0 on real processes, 121 passed on 467d5c4. The Java driver of twelve ran as a copy that derives the old tokens itself, since `deriveToken` is gone.
@@ -137,3 +147,4 @@ These later changes have no independent review:
 - `StreamTest` creates its table without the simulated client's random timeout, after which the resend found the table.
 - `NodeIdentityClusterTest` deletes the witness of the node that poses as a new machine. If a replica had arrived before the kill, that witness made the node refuse the configured key.
 - `LargeItemTest.chargesAndBoundsLargeWritesInTheAdmissionQueue` disables the burst allowance in its setup.
+- `ClusterMapTest.rejectsDamagedEncoding` flips every byte, and accepts an identical map as well as a rejection.
