@@ -118,8 +118,11 @@ With c down, a and b commit a write and are killed. Then b reboots with its last
 | the whole frame | `--trust-disk` | intact | serves | **lost**; 0.3.0 waits and keeps it |
 | first 512 bytes | none | empty | waits | **lost**, without an operator's consent |
 
-So one damaged site loses nothing under default settings: its vote counts only if every voter agrees, and another site has the commit. Both losses are among the
-[undetectable faults](../docs/guarantees.md#undetectable-faults). At low load a frame is one block of 4 KiB, so both copies of its header are lost together.
+So one damaged site loses nothing under default settings: its vote counts only if every voter agrees, and another site has the commit.
+At low load a frame was one block of 4 KiB, so both copies of its header were lost together.
+
+**Fixed** by a return to [two syncs](write-ahead-log.md#one-sync-per-frame). `DiskFaultTest.reportsAZeroedLastFrameAsLostAfterAReboot` and the two
+`OldCopyTest.diskThatLostItsLastFrame` tests cover both rows.
 
 ### A confirmed deletion that a reset undid
 

@@ -54,10 +54,14 @@ writes were refused and resumed each time, and all 429,800 rows were present aft
 | Acknowledge a frame once its successor is synced | Exact, but adds a sync interval to every commit |
 | Tell by the pattern of bad sectors | Needs atomic sectors, and a zeroed sector still looks torn |
 | Count every partial frame as lost entries | A power loss of all sites would need an operator |
-| **Ask the other replicas** | Chosen. A rebooted replica does so anyway. A partial frame without a marker now stores `UNCERTAIN_END` in each replica, which `--trust-disk` does not overrule |
+| Ask the other replicas | Built in 4bd2f2ac, and reverted. A partial frame without a marker stored `UNCERTAIN_END` in each replica, which `--trust-disk` did not overrule |
+| **Two syncs** | Chosen |
 
-A frame ends with a copy of its header, so a partial frame shows if either end survives. The costs: a node that tore a frame waits for an absent site, or for that
-site's nodes on empty disks, even with `--trust-disk`. And if the only other copy of a damaged last frame is lost too, the shard continues without it, where 0.3.0 stopped.
+In 4bd2f2ac a frame ended with a copy of its header, so that a partial frame showed if either end survived. It [lost a commit in two ways](checks-of-0.4.0.md#what-one-sync-can-lose):
+both copies shared one block at low load, and an uncertain replica beside an empty disk counted as complete.
+
+One sync cannot fix both. The blocks of one sync persist in any order, so evidence in another block proves only that a write began. A replica that counts such
+a frame as lost stops its shard after an ordinary power loss of all sites with one failed disk, and one that does not can lose a commit. Evidence that is written after the frame's sync is exact.
 
 ## Direct writes, again
 

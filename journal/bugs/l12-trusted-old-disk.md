@@ -23,8 +23,6 @@ incomplete, with or without the option. `DiskFaultTest.doesNotTrustADamagedLastF
 **Failed attempt.** Writing the sequence without a sync covers only clean reboots: after a power loss, a damaged frame again equals a torn one.
 `doesNotTrustADamagedLastFrameAfterAPowerLoss` fails with that.
 
-**Replaced** by [asking the other replicas](../write-ahead-log.md#one-sync-per-frame), which needs no second sync.
-
 ## `cluster recover` revives revoked keys
 
 **Cause.** The new generation kept the keys of the newest surviving map. A revocation that only the lost disks held leaves the survivors as

@@ -69,7 +69,6 @@ public final class Lifecycle {
         long newIdentity = switch (replicaClass) {
             case CURRENT, TRUSTED -> diskIdentity;
             case UNPROVEN -> storedIdentity == diskIdentity ? HardState.UNPROVEN : storedIdentity;
-            case UNCERTAIN_END -> HardState.UNCERTAIN_END;
             case INCOMPLETE -> HardState.INCOMPLETE;
         };
         if (newIdentity != storedIdentity) {

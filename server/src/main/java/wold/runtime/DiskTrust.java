@@ -6,8 +6,6 @@ public enum DiskTrust {
     BY_IDENTITY,
     /** The operator passed {@code --trust-disk}: replicas that were current under an earlier identity still are. */
     TRUSTED,
-    /** The log ends with a partial frame, and no marker shows whether it was acknowledged. Only the peers can tell. */
-    UNCERTAIN_END,
     /** The marker names a later log position than the disk has, so every replica may have lost entries. */
     ROLLED_BACK
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,7 +108,7 @@ class DiskFaultTest {
         runNode(node -> node.commitRecords("first", "damaged-frame"));
         flipBit("damaged-frame", offset);
         Files.delete(root.resolve("marker"));
-        assertTrustedStart(DiskTrust.UNCERTAIN_END);
+        assertTrustedStart(DiskTrust.ROLLED_BACK);
     }
 
     @Test
@@ -122,17 +123,41 @@ class DiskFaultTest {
         }
         flipBit("damaged-frame", 0);
         Files.delete(root.resolve("marker"));
-        assertTrustedStart(DiskTrust.UNCERTAIN_END);
+        assertTrustedStart(DiskTrust.ROLLED_BACK);
     }
 
-    @Test
-    void trustsATornFrameThatTheMarkerDoesNotCover() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"512, false", "512, true", "2147483647, false", "2147483647, true"})
+    void reportsAZeroedLastFrameAsLostAfterAReboot(int zeroedBytes, boolean trustDisk) throws IOException {
+        String text = "zeroed-frame";
+        runNode(node -> node.commitRecords("first", text));
+        int blockBytes = StorageTestNode.SETTINGS.logBlockBytes();
+        damageFile(text, (content, index) -> {
+            int frameOffset = index & -blockBytes;
+            Arrays.fill(
+                    content, frameOffset, frameOffset + Math.min(zeroedBytes, content.length - frameOffset), (byte) 0);
+        });
+        Files.delete(root.resolve("marker"));
+
+        StorageSettings settings = StorageTestNode.SETTINGS.withTrustDisk(trustDisk);
+        try (StorageTestNode node = new StorageTestNode(root, settings, "cluster", 1, 100)) {
+            assertThat(node.getReplayedTexts()).containsExactly("first");
+            assertThat(node.storage.getDiskTrust()).isEqualTo(DiskTrust.ROLLED_BACK);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void trustsATornFrameThatWasNeverAcknowledged(boolean isRebooted) throws IOException {
         runNode(node -> {
             node.commitRecords("first");
             node.crashPoint = "storage.frameWritten";
             assertThatThrownBy(() -> node.commitRecords("torn-frame")).isInstanceOf(StorageTestNode.Crash.class);
         });
         flipBit("torn-frame", 0);
+        if (isRebooted) {
+            Files.delete(root.resolve("marker"));
+        }
 
         assertTrustedStart(DiskTrust.TRUSTED);
     }
@@ -631,12 +656,17 @@ class DiskFaultTest {
 
     /** Flips one bit at {@code offset} from the only occurrence of {@code text} in the data directory. */
     private void flipBit(String text, int offset) throws IOException {
+        damageFile(text, (content, index) -> content[index + offset] ^= 1);
+    }
+
+    /** Passes the content of the only file that contains {@code text}, and the index of the text, to {@code mutator}. */
+    private void damageFile(String text, ObjIntConsumer<byte[]> mutator) throws IOException {
         int matchCount = 0;
         for (Path file : listTree(root.resolve("data"))) {
             byte[] content = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
             int index = new String(content, ISO_8859_1).indexOf(text);
             if (index >= 0) {
-                content[index + offset] ^= 1;
+                mutator.accept(content, index);
                 Files.write(file, content);
                 matchCount++;
             }

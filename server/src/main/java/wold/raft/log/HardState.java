@@ -7,8 +7,8 @@ import wold.runtime.Generations;
 /**
  * What a replica must remember besides its log, even after its removal.
  *
- * @param diskIdentity the disk identity under which the replica was last current, {@link #INCOMPLETE},
- *     {@link #UNPROVEN} or {@link #UNCERTAIN_END}
+ * @param diskIdentity the disk identity under which the replica was last current, {@link #INCOMPLETE} or
+ *     {@link #UNPROVEN}
  * @param removalConfiguration the committed configuration with which the replica last discarded its log, or the initial
  *     one. The replica supports no candidate whose log ends before it, as the discarded log would not have.
  */
@@ -22,9 +22,6 @@ public record HardState(
     public static final long INCOMPLETE = 0;
     /** Matches no disk, so the replica must recover, but nothing shows that it has lost an entry. */
     public static final long UNPROVEN = -2;
-
-    /** Like {@link #UNPROVEN}, after the loss of a frame that may have been acknowledged. No operator can overrule it. */
-    public static final long UNCERTAIN_END = -3;
 
     public boolean isIncomplete() {
         return diskIdentity == INCOMPLETE;

@@ -15,7 +15,7 @@ public record DiskEvidence(long storedIdentity, long diskIdentity, Observation o
     /** A new fact about the disk. */
     public sealed interface Observation {}
 
-    /** The process has started. {@code trust} summarizes the marker, the end of the log and {@code --trust-disk}. */
+    /** The process has started. {@code trust} summarizes the marker, the synced sequence and {@code --trust-disk}. */
     public record ProcessStart(DiskTrust trust) implements Observation {}
 
     /**
@@ -40,8 +40,6 @@ public record DiskEvidence(long storedIdentity, long diskIdentity, Observation o
         TRUSTED,
         /** It must recover, but nothing shows that it has lost an entry. */
         UNPROVEN,
-        /** It must recover even if an operator trusts it, because its last frame may be damaged instead of torn. */
-        UNCERTAIN_END,
         /** It is new, or has lost entries. Only a recovery changes that. */
         INCOMPLETE
     }
@@ -56,11 +54,7 @@ public record DiskEvidence(long storedIdentity, long diskIdentity, Observation o
             case ProcessStart(DiskTrust trust) ->
                 switch (trust) {
                     case BY_IDENTITY -> byIdentity;
-                    case TRUSTED ->
-                        evidence.storedIdentity == HardState.UNCERTAIN_END
-                                ? ReplicaClass.UNCERTAIN_END
-                                : ReplicaClass.TRUSTED;
-                    case UNCERTAIN_END -> ReplicaClass.UNCERTAIN_END;
+                    case TRUSTED -> ReplicaClass.TRUSTED;
                     case ROLLED_BACK -> ReplicaClass.INCOMPLETE;
                 };
             case LoadedState(long storeIndex, long logBaseIndex, Position end, Position witnessed) ->

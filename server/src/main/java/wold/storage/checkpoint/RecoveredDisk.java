@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import wold.runtime.Disk;
 import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
+import wold.runtime.Marker;
 import wold.runtime.StorageException;
 import wold.runtime.Versions;
 import wold.storage.engine.Engine;
@@ -21,6 +22,7 @@ import wold.storage.format.FrameHeader;
 import wold.storage.wal.FrameWriter;
 import wold.storage.wal.LogSegments;
 import wold.storage.wal.RecoveredLog;
+import wold.storage.wal.SyncedSequenceFile;
 import wold.storage.wal.WriteAheadLog;
 
 /** A store and a log that belong together, under an identity that the marker covers. */
@@ -36,8 +38,6 @@ public record RecoveredDisk(
     /** The other bits of a disk identity are those of its lineage. */
     private static final long RANDOM_IDENTITY_MASK = (1L << 40) - 1;
 
-    private static final String FORMAT_3_SEQUENCE_FILE = "synced-sequence";
-
     /** Opens the disk. If it is empty or damaged, quarantines what it holds and formats it first. */
     public static RecoveredDisk open(StorageContext context, String clusterId, LoopContext loop) {
         Disk disk = context.environment().disk();
@@ -49,7 +49,6 @@ public record RecoveredDisk(
                     Format1Converter.convertStore(context);
                 }
                 if (owner.dataFormat() < Versions.DATA_FORMAT) {
-                    disk.deleteFile(FORMAT_3_SEQUENCE_FILE);
                     // From here on, an earlier release refuses the directory.
                     OwnerFile.write(disk, clusterId, loop.nodeId(), owner.lineage());
                 }
@@ -123,19 +122,10 @@ public record RecoveredDisk(
             Map<Integer, Integer> liveStoreVersions = metadata.liveStoreVersions();
 
             boolean isRolledBack = lacksSyncedFrames(context, last);
-            // Only the marker tells a torn frame from a damaged one that was acknowledged.
-            boolean isEndUncertain = recoveredLog.hasPartialFrame() && !matchesMarker(context, last);
-            boolean isCurrent = !isRolledBack && !isEndUncertain && isCurrent(context, last);
+            boolean isCurrent = !isRolledBack && isCurrent(context, last);
             long diskIdentity = isCurrent ? last.diskIdentity() : createIdentity(lineage, random);
-            DiskTrust trust = DiskTrust.BY_IDENTITY;
-            if (isRolledBack) {
-                trust = DiskTrust.ROLLED_BACK;
-            } else if (isEndUncertain) {
-                LOGGER.warn(
-                        "Log frame sequence={} is torn or damaged, so each replica asks its peers, also with --trust-disk",
-                        last.sequence() + 1);
-                trust = DiskTrust.UNCERTAIN_END;
-            } else if (isCurrent && !isFormatted && context.settings().trustDisk()) {
+            DiskTrust trust = isRolledBack ? DiskTrust.ROLLED_BACK : DiskTrust.BY_IDENTITY;
+            if (isCurrent && !isFormatted && context.settings().trustDisk()) {
                 trust = DiskTrust.TRUSTED;
             }
             FrameWriter.Tail tail = new FrameWriter.Tail(
@@ -165,14 +155,12 @@ public record RecoveredDisk(
         }
     }
 
-    private static boolean matchesMarker(StorageContext context, FrameHeader last) {
-        return Math.abs(context.environment().marker().getDiskIdentity()) == last.diskIdentity();
-    }
-
     private static boolean lacksSyncedFrames(StorageContext context, FrameHeader last) {
+        Marker marker = context.environment().marker();
         // A marker with another identity may stem from a run on another directory, after which this disk is complete.
-        long syncedSequence =
-                matchesMarker(context, last) ? context.environment().marker().getPosition() : 0;
+        long syncedSequence = Math.max(
+                Math.abs(marker.getDiskIdentity()) == last.diskIdentity() ? marker.getPosition() : 0,
+                SyncedSequenceFile.readSequence(context.environment().disk()));
         if (syncedSequence > last.sequence()) {
             LOGGER.warn(
                     "Replacing diskIdentity={} at sequence={}, because sequence={} was synced",

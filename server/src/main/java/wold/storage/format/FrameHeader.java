@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The header of one group commit. A frame is written only after its predecessor was synced, so a later header proves
- * that an unreadable frame was once durable. The frame ends with a copy, which reveals a frame whose start is lost.
+ * that an unreadable frame was once durable.
  *
  * @param lineage the random number shared by the log and store that were created together. No client knows it, so
  *     stored values cannot imitate a header.
  * @param sequence the position in the log, from 1 without gaps
  * @param installCount how many snapshot installs the store had synced
- * @param frameBytes header, body, padding and the copy of the header
+ * @param frameBytes header, body and padding
  * @param bodyBytes the stored size of the body
  * @param isSealed whether the body consists of the records of {@code FrameBody}; false before data format 4
  * @param bodyChecksum 0 if the body is sealed

@@ -57,7 +57,7 @@ public final class FrameWriter {
             plaintextBytes += batch.getLength();
         }
         int bodyBytes = FrameBody.computeSealedBytes(plaintextBytes);
-        int frameBytes = (2 * FrameHeader.BYTES + bodyBytes + blockBytes - 1) & -blockBytes;
+        int frameBytes = (FrameHeader.BYTES + bodyBytes + blockBytes - 1) & -blockBytes;
         if (buffer.byteSize() < frameBytes) {
             buffer = allocator.apply(Long.highestOneBit(frameBytes) * 2);
         }
@@ -67,7 +67,6 @@ public final class FrameWriter {
         FrameHeader header =
                 new FrameHeader(lineage, lastSequence + 1, diskIdentity, installCount, frameBytes, bodyBytes, 0, true);
         header.write(frame);
-        frame.put(frameBytes - FrameHeader.BYTES, frame, 0, FrameHeader.BYTES);
 
         if (offset > 0 && (offset + frameBytes > fileSize || segments.canReplaceOutdatedTail())) {
             // Without a spare the current segment grows, which is slower but never waits.
@@ -85,6 +84,7 @@ public final class FrameWriter {
         offset += frameBytes;
         lastSequence = header.sequence();
         marker.write(-diskIdentity, lastSequence);
+        segments.syncedSequenceFile.writeSequence(lastSequence);
         return header;
     }
 

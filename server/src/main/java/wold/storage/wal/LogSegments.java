@@ -27,6 +27,7 @@ public final class LogSegments {
     private static final int SIZE_DOUBLING_COUNT = 6;
 
     final RecordCipher cipher;
+    final SyncedSequenceFile syncedSequenceFile;
 
     private final Disk disk;
     private final StorageSettings settings;
@@ -43,6 +44,7 @@ public final class LogSegments {
     /** Opens every segment as a spare. */
     public LogSegments(StorageContext context) {
         this.disk = context.environment().disk();
+        this.syncedSequenceFile = new SyncedSequenceFile(disk);
         this.settings = context.settings();
         this.cipher = context.getCipher();
         this.zeros = context.environment()
@@ -168,5 +170,6 @@ public final class LogSegments {
     public synchronized void close() {
         chain.forEach(link -> link.file().close());
         spares.forEach(Disk.File::close);
+        syncedSequenceFile.closeFile();
     }
 }

@@ -16,8 +16,6 @@ import wold.storage.wal.LogSegments.Link;
 /**
  * The frames found at startup, from {@code firstSequence} to {@code lastHeader}. The next frame belongs at
  * {@code endOffset} of the last link.
- *
- * @param hasPartialFrame whether part of a further frame exists, which is either torn or damaged
  */
 public record RecoveredLog(
         RecordCipher cipher,
@@ -25,8 +23,7 @@ public record RecoveredLog(
         long firstSequence,
         FrameHeader lastHeader,
         long endOffset,
-        long totalBytes,
-        boolean hasPartialFrame) {
+        long totalBytes) {
     private static final int SCAN_BYTES = 1 << 20;
 
     /** Verifies the log from frame {@code firstSequence} on. Only its last frame may be torn; otherwise it throws. */
@@ -59,25 +56,17 @@ public record RecoveredLog(
         }
         Disk.File lastFile = chain.getLast().file();
         long unreadSequence = reader.nextSequence;
-        long maxSequence = findMaxSequence(lastFile, reader.offset, lineage);
-        for (Disk.File file : headerlessFiles) {
-            maxSequence = Math.max(maxSequence, findMaxSequence(file, 0, lineage));
-        }
-        if (lastHeader == null || reader.linkIndex < chain.size() - 1 || maxSequence > unreadSequence) {
+        if (lastHeader == null
+                || reader.linkIndex < chain.size() - 1
+                || containsFrameAfter(lastFile, reader.offset, lineage, unreadSequence)
+                || headerlessFiles.stream().anyMatch(file -> containsFrameAfter(file, 0, lineage, unreadSequence))) {
             throw StorageException.createDamage(
                     "log frame sequence=" + unreadSequence + " was synced but is unreadable");
         }
         // After a process crash the last frame can be readable without being durable.
         lastFile.sync();
         chain.forEach(segments::appendLink);
-        return new RecoveredLog(
-                segments.cipher,
-                chain,
-                firstSequence,
-                lastHeader,
-                reader.offset,
-                totalBytes,
-                maxSequence == unreadSequence);
+        return new RecoveredLog(segments.cipher, chain, firstSequence, lastHeader, reader.offset, totalBytes);
     }
 
     /** Passes the body of each frame to {@code consumer}. Several loops may do so at once. */
@@ -104,9 +93,7 @@ public record RecoveredLog(
         return FrameHeader.read(buffer, 0, lineage);
     }
 
-    /** Returns the highest sequence of an intact header from {@code startOffset} on, or 0. */
-    private static long findMaxSequence(Disk.File file, long startOffset, long lineage) {
-        long maxSequence = 0;
+    private static boolean containsFrameAfter(Disk.File file, long startOffset, long lineage, long sequence) {
         long size = file.getSize();
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(size, SCAN_BYTES + FrameHeader.BYTES));
         for (long offset = startOffset; offset < size; offset += SCAN_BYTES) {
@@ -114,12 +101,12 @@ public record RecoveredLog(
             file.read(buffer.clear().limit(length), offset);
             for (int index = 0; index + FrameHeader.BYTES <= length; index += Long.BYTES) {
                 FrameHeader header = FrameHeader.read(buffer, index, lineage);
-                if (header != null) {
-                    maxSequence = Math.max(maxSequence, header.sequence());
+                if (header != null && header.sequence() > sequence) {
+                    return true;
                 }
             }
         }
-        return maxSequence;
+        return false;
     }
 
     private static final class FrameReader {

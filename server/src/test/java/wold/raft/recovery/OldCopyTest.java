@@ -148,13 +148,25 @@ class OldCopyTest {
     }
 
     @Test
-    void replicaWithAnUncertainLogEndIsNotTrustedAtALaterStart() {
-        commitAndRollBack(0);
-        restoredNode.replaceDisk(restoredNode.disk);
-        restoredNode.diskTrust = DiskTrust.UNCERTAIN_END;
+    void diskThatLostItsLastFrameAndAnEmptyDiskElectNoLeader() {
+        loseLastFrameInAReboot();
+        cluster.getNode(1).replaceDisk(new FakeStorage.Disk());
+        cluster.getNode(1).start();
+        assertNoLeaderAfterRestart();
+    }
+
+    @Test
+    void diskThatLostItsLastFrameIsNotTrustedAtALaterStart() {
+        loseLastFrameInAReboot();
         runWithoutPeers();
         restoredNode.diskTrust = DiskTrust.TRUSTED;
         assertNoLeaderAfterRestart();
+    }
+
+    private void loseLastFrameInAReboot() {
+        commitAndRollBack(0);
+        restoredNode.replaceDisk(restoredNode.disk);
+        restoredNode.diskTrust = DiskTrust.ROLLED_BACK;
     }
 
     @Test
