@@ -11,7 +11,7 @@ from .partition import load_partition, read_partition
 from .processes import start_pinned_process, wait_until
 from .timeline import ON_TIME_TARGET_PERCENT, Timeline
 
-FAULT_SECONDS = 30
+FAULT_SECONDS = 20
 
 
 @dataclass(frozen=True)
@@ -38,7 +38,7 @@ class Event:
     """load_seconds counts from the fault, and grows by load_seconds_per_node for each node of the cluster."""
 
     inject_fault: Callable[[Cluster], Evaluator]
-    load_seconds: int = FAULT_SECONDS + 10
+    load_seconds: int = FAULT_SECONDS + 3
     load_seconds_per_node: int = 0
     prepare_data: Callable[[Cluster], None] = lambda cluster: None
 
@@ -114,7 +114,7 @@ def kill_leader(cluster: Cluster) -> Evaluator:
 def starve_leader(cluster: Cluster) -> Evaluator:
     node = cluster.get_first_node("a")
     processes = [start_pinned_process(node.cores, ["sha256sum", "/dev/zero"]) for _ in range(4)]
-    end_time = time.time() + 60
+    end_time = time.time() + 2 * FAULT_SECONDS
     leader_counts = []
     while time.time() < end_time:
         if (leader_count := node.fetch_metric("leaders")) is not None:
@@ -177,10 +177,14 @@ EVENTS = {
     "kill-leader": Event(kill_leader, load_seconds=80),
     "lost-site": Event(partial(lose_leader_site, 100), load_seconds=120),
     "lossy-site": Event(partial(lose_leader_site, 20), load_seconds=120),
-    "busy-cores": Event(starve_leader, load_seconds=80),
+    "busy-cores": Event(starve_leader, load_seconds=3 * FAULT_SECONDS),
     "kill-all": Event(kill_all_nodes, load_seconds=80),
     "partition-readers": Event(run_partition_readers, prepare_data=load_partition),
     "outage-shutdown": Event(partial(restart_during_outage, signal.SIGTERM, Node.reset_boot_state), load_seconds=145),
     "outage-crash": Event(partial(restart_during_outage, signal.SIGKILL, Node.reset_boot_state), load_seconds=130),
     "outage-container": Event(partial(restart_during_outage, signal.SIGKILL, Node.clear_shared_memory), load_seconds=130),
 }
+
+# These events move no leader, so they share a cluster. Each of the others meets successors that have never led.
+SHARED_EVENTS = ["no-fault", "slow-disk-300", "slow-disk-100", "loss-0.01", "loss-0.1", "loss-1", "partition-readers"]
+DEFAULT_SEQUENCES = ["+".join(SHARED_EVENTS), *[name for name in EVENTS if name not in SHARED_EVENTS]]
