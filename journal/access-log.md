@@ -24,3 +24,8 @@ The request id is now assigned at arrival, because a delayed HTTP/1.1 response g
 | Member names are encoded once, in another run | 6.6, 5.7, 5.7 | 169, 139, 129 |
 
 No line was dropped in the first run. Jackson's string encoding leads the profile. An untried remedy is to keep the encoded client, key, operation and tables of a connection's previous line.
+
+## Activation
+
+For 47 to 90 ms after `UpdateTable` had enabled the log, other nodes logged nothing, because their map was older. That call now fences every shard, as a key's revocation does.
+The fence alone was not enough: `RequestRouter` resends a refused request with the newer map, without resolving its tables again. So a call whose map has changed checks the setting again when it responds.

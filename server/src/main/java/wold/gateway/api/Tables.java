@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
 import wold.gateway.api.parameter.Parameters;
@@ -13,6 +14,7 @@ import wold.gateway.json.Violations;
 import wold.gateway.log.AccessRecord;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
+import wold.metadata.DeletedTables;
 
 /** Resolves table names and ARNs to key schemas through the catalog's cache. */
 public final class Tables {
@@ -56,6 +58,16 @@ public final class Tables {
         return catalog.getDeletedTables().entries().stream()
                 .anyMatch(entry -> entry.table().name().equals(name)
                         && entry.table().options().logsAccess());
+    }
+
+    /** Enables logging if {@code accessRecord} covers a logged table, live or deleted. It visits every table. */
+    public void applyLogSettings(AccessRecord accessRecord) {
+        if (Stream.concat(
+                        catalog.getTables().stream(),
+                        catalog.getDeletedTables().entries().stream().map(DeletedTables.Entry::table))
+                .anyMatch(table -> table.options().logsAccess() && accessRecord.coversTable(table.name()))) {
+            accessRecord.enableLogging();
+        }
     }
 
     /** Returns a counter that changes whenever a request obtains a schema, which may be outdated. */

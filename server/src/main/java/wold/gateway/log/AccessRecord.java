@@ -20,6 +20,7 @@ public final class AccessRecord {
     @Nullable
     String token;
 
+    private boolean coversAllTables;
     private boolean isLogged;
 
     public void setAccessKeyId(@Nullable String id) {
@@ -39,6 +40,14 @@ public final class AccessRecord {
         if (!tableNames.contains(name) && tableNames.size() < MAX_TABLE_COUNT) {
             tableNames.add(name);
         }
+    }
+
+    public void addAllTables() {
+        coversAllTables = true;
+    }
+
+    public boolean coversTable(String name) {
+        return coversAllTables || tableNames.contains(name);
     }
 
     /** Makes the request appear in the log, whatever its outcome. */

@@ -3,14 +3,11 @@ package wold.gateway.api.item;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import wold.catalog.Catalog;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.Parameters;
 import wold.item.Digest;
 import wold.item.RestorePoint;
 import wold.item.TableDefinition;
-import wold.metadata.DeletedTables;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
@@ -67,13 +64,8 @@ public final class TransactionStatusRequests {
         Digest token = call.getContext().digests().digestToken(text);
         call.getAccessRecord().setToken(text);
         // A token's outcome can hold an item of any table.
-        Catalog catalog = call.getContext().catalog();
-        if (Stream.concat(
-                        catalog.getTables().stream(),
-                        catalog.getDeletedTables().entries().stream().map(DeletedTables.Entry::table))
-                .anyMatch(table -> table.options().logsAccess())) {
-            call.getAccessRecord().enableLogging();
-        }
+        call.getAccessRecord().addAllTables();
+        call.getContext().tables().applyLogSettings(call.getAccessRecord());
         return token;
     }
 

@@ -104,8 +104,14 @@ public final class TableRequests {
         TableUpdate otherUpdate = sharedSettings.createUpdate(settings.deletionProtected, settings.conflictMode);
         StreamSpecification stream = sharedSettings.getStream(target.name());
         TableUpdate update = stream == null ? otherUpdate : new TableUpdate.StreamChange(stream.view(), otherUpdate);
-        return () ->
-                updateTable(call, target, update, table -> respondWithTable(call, "TableDescription", table, Map.of()));
+        return () -> updateTable(call, target, update, table -> {
+            Runnable respond = () -> respondWithTable(call, "TableDescription", table, Map.of());
+            if (sharedSettings.enablesAccessLog()) {
+                call.fenceShards(respond);
+            } else {
+                respond.run();
+            }
+        });
     }
 
     public static Runnable prepareDelete(Call call) {

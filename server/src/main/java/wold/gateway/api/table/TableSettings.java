@@ -46,6 +46,10 @@ final class TableSettings {
         return stream;
     }
 
+    boolean enablesAccessLog() {
+        return Boolean.TRUE.equals(logsAccess);
+    }
+
     /** Returns {@code table} with the options that the request has named. */
     TableDefinition applyTo(TableDefinition table) {
         return createUpdate(null, null).applyTo(table);
