@@ -127,8 +127,8 @@ At low load a frame was one block of 4 KiB, so both copies of its header were lo
 ### A confirmed deletion that a reset undid
 
 Two of 299 seeds of `ShardResetTest` failed. A reset committed a table's deletion from a deposed leader's log, and then replaced the map by the cached one. The resend of that
-write was replayed, so the caller got OK for a table that stayed active. `MapWriter` now reads the map after a resent write, and reports an unknown outcome if its generation has changed.
-A first send is not covered: two sites would have to lose their disks and be recovered within its 2 s.
+write was replayed, so the caller got OK for a table that stayed active. 38e9642 read the map only after a resend by `MapWriter`. But the router also resends, so a reset 200 to 600 ms after the deletion still gave OK; and a failed read counted as a confirmation.
+`MapWriter` now reads after every write, and neither caches nor confirms the map until a read succeeds in the write's generation. That costs one strong read per change.
 
 Afterwards seed 99 of 299 fails on 38e9642, by a rule that does not apply. Its token had committed only on the lost disks, and the test skips the token wait, so the resend is evaluated again and is cancelled.
 

@@ -44,8 +44,7 @@ public final class MapWriter {
     private record Evaluation(ClusterMap map, MapResult result) {}
 
     /** One conditional write, and the result of each of its updates if it applies. */
-    private record Write(
-            Digest requestId, Operation operation, long version, byte[] encoded, List<MapResult> results) {}
+    private record Write(Digest requestId, Operation operation, long version, List<MapResult> results) {}
 
     private final ControlContext context;
     private final Database database;
@@ -134,7 +133,7 @@ public final class MapWriter {
         RandomGenerator random = context.loop().random();
         Digest requestId = new Digest(random.nextLong(), random.nextLong());
         Operation operation = new Operation(KEY, compiler.compileWrite(SCHEMA, action));
-        sendWrite(batch, new Write(requestId, operation, version, encoded, results), true);
+        sendWrite(batch, new Write(requestId, operation, version, results), true);
     }
 
     private Evaluation evaluateUpdate(Update update, ClusterMap map) {
@@ -189,12 +188,7 @@ public final class MapWriter {
         database.bindArrival(arrivalMillis.orElse(ClusterClock.NEVER_STALE_MILLIS))
                 .writeItem(new WriteId(write.requestId(), 0), write.operation(), result -> {
                     if (result instanceof Result.Written) {
-                        context.cache().offerMap(write.version(), write.encoded());
-                        if (isFirstSend) {
-                            finishBatch(batch, write.results());
-                        } else {
-                            metadata.refreshMap(_ -> finishResentWrite(batch, write));
-                        }
+                        confirmWrite(batch, write);
                     } else if (result instanceof Result.Cancelled) {
                         metadata.refreshMap(_ -> retryBatch(batch, _ -> false));
                     } else if (isFirstSend
@@ -214,13 +208,22 @@ public final class MapWriter {
                 });
     }
 
-    /** A reset of the metadata group can commit the write from a deposed leader's log, and then replace its map. */
-    private void finishResentWrite(List<Update> batch, Write write) {
-        if (Generations.getGeneration(context.getMap().version()) == Generations.getGeneration(write.version())) {
-            finishBatch(batch, write.results());
-        } else {
-            failBatch(batch);
-        }
+    /**
+     * A reset of the metadata group can commit the write from a deposed leader's log, and then replace its map. So the
+     * written map is neither cached nor confirmed until a later read finds the group in the write's generation.
+     */
+    private void confirmWrite(List<Update> batch, Write write) {
+        metadata.refreshMap(status -> {
+            if (Generations.isLaterGeneration(context.getMap().version(), write.version())) {
+                failBatch(batch);
+            } else if (status == MapStatus.OK) {
+                finishBatch(batch, write.results());
+            } else if (context.getNanos() < batch.getLast().deadlineNanos()) {
+                context.scheduleWithJitter(MAX_RETRY_DELAY_NANOS, () -> confirmWrite(batch, write));
+            } else {
+                failBatch(batch);
+            }
+        });
     }
 
     private void failBatch(List<Update> batch) {

@@ -42,7 +42,7 @@ class ShardResetTest {
 
     /** The reset commits the deletion's entry from the deposed leader's log, and then replaces its map. */
     @ParameterizedTest
-    @ValueSource(ints = {1000, 2000, 3000})
+    @ValueSource(ints = {200, 400, 600, 800, 1000, 2000, 3000})
     void confirmsNoTableDeletionThatTheResetUndoes(int resetDelayMillis) {
         var scheduler = new Scheduler(1, null);
         var simulation = new Simulation(scheduler, SimulationSettings.createStandard(1, 3));
