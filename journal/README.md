@@ -332,4 +332,4 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 
 - [T3 to T8](bugs/t3-t8-loosened-fault-tests.md): Fault tests that had been loosened.
 - [T6](bugs/t6-catch-up-timeouts.md): A catch-up after a memory snapshot never ended, or was paced while commits waited.
-- [pin-loop-aborts-snapshot](bugs/pin-loop-aborts-snapshot.md): Open. A replica with an outdated configuration never catches up.
+- [pin-loop-aborts-snapshot](bugs/pin-loop-aborts-snapshot.md): A replica with an outdated configuration never caught up.

@@ -45,6 +45,9 @@ public final class QuorumPin {
     /** Whether a node outside the pin has led or campaigned since it was set. This replica's configuration may not list that node. */
     private boolean hasOutsideRequest;
 
+    /** Until this time, a node that the configuration does not list as a voter may lead, although the pin has dropped its messages. */
+    private long unlistedLeaderExpiryNanos;
+
     public QuorumPin(RaftGroup group) {
         this.loop = group.loop;
         this.group = group;
@@ -117,9 +120,11 @@ public final class QuorumPin {
 
     /** Returns whether to handle a message of {@code type} from a node outside the pin. */
     public boolean acceptOutsideMessage(int senderId, int type) {
-        hasOutsideRequest |= type == RaftMessage.APPEND
-                || (type == RaftMessage.VOTE_REQUEST
-                        && !group.getConfiguration().isVoter(senderId));
+        boolean isUnlisted = !group.getConfiguration().isVoter(senderId);
+        hasOutsideRequest |= type == RaftMessage.APPEND || (type == RaftMessage.VOTE_REQUEST && isUnlisted);
+        if (type == RaftMessage.APPEND && isUnlisted) {
+            unlistedLeaderExpiryNanos = loop.nowNanos + loop.settings.electionTimeoutNanos();
+        }
         return switch (type) {
             case RaftMessage.APPEND,
                     RaftMessage.SNAPSHOT_CHUNK,
@@ -234,6 +239,7 @@ public final class QuorumPin {
         Configuration configuration = group.getConfiguration();
         if (group.storage.isPinned()
                 || group.isRecovering()
+                || hasUnlistedLeader()
                 || loop.storage.isLogSpaceLow()
                 || !configuration.isVoter(loop.nodeId)
                 || !configuration.exchangedVoters().isEmpty()) {
@@ -246,6 +252,13 @@ public final class QuorumPin {
                         && remainingIds.stream().noneMatch(this::isSuspected)
                 ? remainingIds
                 : List.of();
+    }
+
+    /** Such a leader shows that the configuration is outdated, and a pin would abort the catch-up that replaces it. */
+    private boolean hasUnlistedLeader() {
+        return group.getLeaderId() == NO_NODE
+                ? loop.nowNanos < unlistedLeaderExpiryNanos
+                : !group.getConfiguration().isVoter(group.getLeaderId());
     }
 
     private static boolean isAbsent(Peer peer, long minAbsenceNanos) {

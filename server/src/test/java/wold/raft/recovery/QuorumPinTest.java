@@ -257,6 +257,43 @@ class QuorumPinTest {
         cluster.runUntil(5_000, cluster::hasConverged);
     }
 
+    /** The log of node 5 ends where the voters are 1 to 5, of which exactly a quorum remains. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void installsASnapshotFromALeaderThatItsConfigurationLacks(boolean pinsBeforeContact) {
+        cluster = TestCluster.startCluster(5, 8, 1, TestCluster.SMALL_SETTINGS);
+        cluster.getNode(5).crash();
+        cluster.desiredVoters = new int[] {3, 4, 5, 7, 8};
+        cluster.leaderPreference = List.of(7, 8, 3, 4, 5, 6, 1, 2);
+        cluster.runUntil(
+                20_000,
+                () -> cluster.isEveryShardServedBy(7)
+                        && cluster.getNode(1).getStatus(0) == null
+                        && cluster.getNode(2).getStatus(0) == null);
+        cluster.getNode(1).crash();
+        cluster.getNode(2).crash();
+        cluster.runUnderLoad(5_000);
+
+        cluster.isLost = envelope -> envelope.type() == RaftMessage.SNAPSHOT_CHUNK
+                || (pinsBeforeContact && envelope.senderId() == 7 && envelope.targetId() == 5);
+        cluster.getNode(5).start();
+        cluster.runFor(PIN_MILLIS);
+        var queryCount = new AtomicInteger();
+        cluster.isLost = envelope -> {
+            if (envelope.type() == RaftMessage.PIN_QUERY) {
+                queryCount.incrementAndGet();
+            }
+            return envelope.type() == RaftMessage.SNAPSHOT_CHUNK;
+        };
+        cluster.runFor(5_000);
+        queryCount.set(0);
+        cluster.runFor(PIN_MILLIS);
+        assertThat(queryCount).hasValue(0);
+
+        cluster.isLost = _ -> false;
+        cluster.runUntil(15_000, cluster::hasConverged);
+    }
+
     private void startOutage() {
         cluster.getNode(1).crash();
         cluster.runFor(2_000);
