@@ -28,7 +28,9 @@ public record ClusterMap(
         DeletedTables deletedTables,
         ExecutedCalls executedCalls,
         TableDeletions tableDeletions,
-        Streams streams) {
+        Streams streams,
+        ClusterVersions versions,
+        ClusterSettings settings) {
 
     public static ClusterMap createBootstrap(Topology topology, AccessKey initialKey) {
         byte[] description = topology.getNodes().stream()
@@ -49,7 +51,9 @@ public record ClusterMap(
                         DeletedTables.NONE,
                         ExecutedCalls.NONE,
                         TableDeletions.NONE,
-                        Streams.NONE)
+                        Streams.NONE,
+                        ClusterVersions.INITIAL,
+                        ClusterSettings.NONE)
                 .withAccessKey(initialKey);
     }
 
@@ -64,7 +68,9 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withMinNextTableId(int minId) {
@@ -78,7 +84,9 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withTopology(Topology newTopology) {
@@ -92,7 +100,9 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withTable(TableDefinition table) {
@@ -107,7 +117,9 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withoutTable(String name) {
@@ -121,7 +133,9 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withAccessKey(AccessKey key) {
@@ -135,7 +149,9 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withoutAccessKey(String id) {
@@ -149,7 +165,9 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
@@ -163,7 +181,9 @@ public record ClusterMap(
                 deletedTables,
                 newCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withTableDeletions(TableDeletions newDeletions) {
@@ -177,7 +197,9 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 newDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withDeletedTables(DeletedTables newTables) {
@@ -191,7 +213,9 @@ public record ClusterMap(
                 newTables,
                 executedCalls,
                 tableDeletions,
-                streams);
+                streams,
+                versions,
+                settings);
     }
 
     public ClusterMap withStreams(Streams newStreams) {
@@ -205,7 +229,41 @@ public record ClusterMap(
                 deletedTables,
                 executedCalls,
                 tableDeletions,
-                newStreams);
+                newStreams,
+                versions,
+                settings);
+    }
+
+    public ClusterMap withVersions(ClusterVersions newVersions) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                deletedTables,
+                executedCalls,
+                tableDeletions,
+                streams,
+                newVersions,
+                settings);
+    }
+
+    public ClusterMap withSettings(ClusterSettings newSettings) {
+        return new ClusterMap(
+                clusterId,
+                version,
+                topology,
+                nextTableId,
+                tables,
+                accessKeys,
+                deletedTables,
+                executedCalls,
+                tableDeletions,
+                streams,
+                versions,
+                newSettings);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

@@ -91,7 +91,9 @@ public final class ClusterMapCodec {
                 encodeDeletedTables(map),
                 encodeSection(map.executedCalls()::writeTo),
                 encodeSection(map.tableDeletions()::writeTo),
-                encodeSection(map.streams()::writeTo)));
+                encodeSection(map.streams()::writeTo),
+                encodeSection(map.versions()::writeTo),
+                encodeSection(map.settings()::writeTo)));
     }
 
     /** Returns the encoded size of all sections but that of the replicas, and without the executed calls and table deletions. */
@@ -137,7 +139,9 @@ public final class ClusterMapCodec {
                 readDeletedTables(reader, formatVersion),
                 formatVersion < 3 ? ExecutedCalls.NONE : ExecutedCalls.readFrom(reader, formatVersion),
                 formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader, formatVersion),
-                formatVersion < 4 ? Streams.NONE : Streams.readFrom(reader));
+                formatVersion < 4 ? Streams.NONE : Streams.readFrom(reader),
+                formatVersion < 4 ? ClusterVersions.INITIAL : ClusterVersions.readFrom(reader),
+                formatVersion < 4 ? ClusterSettings.NONE : ClusterSettings.readFrom(reader));
     }
 
     private static DeletedTables readDeletedTables(ByteReader reader, int formatVersion) {

@@ -9,6 +9,7 @@ import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.routing.Member;
 import wold.routing.Site;
+import wold.runtime.VersionRange;
 
 /** A change of the cluster map that any node can send to the metadata group's leader. A {@code UUID} is a {@link TableDefinition#computeUuid}. */
 public sealed interface MapCommand {
@@ -45,6 +46,15 @@ public sealed interface MapCommand {
     record RevokeAccessKey(String id) implements MapCommand {}
 
     record RecordKeyUse(String id, long useMillis) implements MapCommand {}
+
+    record ReportVersions(int nodeId, VersionRange range) implements MapCommand {}
+
+    record FinalizeUpgrade(int version) implements MapCommand {}
+
+    /** Sets those of {@code settings} that have no value yet. */
+    record InitializeSettings(ClusterSettings settings) implements MapCommand {}
+
+    record UpdateSettings(ClusterSettings settings) implements MapCommand {}
 
     record AddNode(Member member) implements MapCommand {}
 

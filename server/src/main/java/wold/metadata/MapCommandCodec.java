@@ -34,6 +34,10 @@ final class MapCommandCodec {
         ADD_NODE,
         REMOVE_NODE,
         UPDATE_SITE,
+        REPORT_VERSIONS,
+        FINALIZE_UPGRADE,
+        INITIALIZE_SETTINGS,
+        UPDATE_SETTINGS,
         COMPLETE_STREAM,
         SET_STREAM_RETENTION
     }
@@ -141,6 +145,22 @@ final class MapCommandCodec {
                 writeString(writer, use.id());
                 writer.writeLong(use.useMillis());
             }
+            case MapCommand.ReportVersions report -> {
+                writeEnum(writer, CommandType.REPORT_VERSIONS);
+                ClusterVersions.writeRange(writer.writeVarint(report.nodeId()), report.range());
+            }
+            case MapCommand.FinalizeUpgrade upgrade -> {
+                writeEnum(writer, CommandType.FINALIZE_UPGRADE);
+                writer.writeInt(upgrade.version());
+            }
+            case MapCommand.InitializeSettings initial -> {
+                writeEnum(writer, CommandType.INITIALIZE_SETTINGS);
+                initial.settings().writeTo(writer);
+            }
+            case MapCommand.UpdateSettings update -> {
+                writeEnum(writer, CommandType.UPDATE_SETTINGS);
+                update.settings().writeTo(writer);
+            }
             case MapCommand.AddNode add -> {
                 writeEnum(writer, CommandType.ADD_NODE);
                 ClusterMapCodec.writeMember(writer, add.member());
@@ -181,6 +201,11 @@ final class MapCommandCodec {
             case ADD_ACCESS_KEY -> new MapCommand.AddAccessKey(ClusterMapCodec.readAccessKey(reader));
             case REVOKE_ACCESS_KEY -> new MapCommand.RevokeAccessKey(readString(reader));
             case RECORD_KEY_USE -> new MapCommand.RecordKeyUse(readString(reader), reader.readLong());
+            case REPORT_VERSIONS ->
+                new MapCommand.ReportVersions(reader.readVarint(), ClusterVersions.readRange(reader));
+            case FINALIZE_UPGRADE -> new MapCommand.FinalizeUpgrade(reader.readInt());
+            case INITIALIZE_SETTINGS -> new MapCommand.InitializeSettings(ClusterSettings.readFrom(reader));
+            case UPDATE_SETTINGS -> new MapCommand.UpdateSettings(ClusterSettings.readFrom(reader));
             case ADD_NODE -> new MapCommand.AddNode(ClusterMapCodec.readMember(reader));
             case REMOVE_NODE ->
                 new MapCommand.RemoveNode(readString(reader), readNullable(reader, ClusterMapCodec::readMember));

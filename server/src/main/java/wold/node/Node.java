@@ -24,6 +24,7 @@ import wold.raft.ReplicaStatus;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
 import wold.raft.recovery.RollbackDetector;
+import wold.runtime.Disk;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.KeyRotation;
@@ -94,6 +95,11 @@ public final class Node implements AutoCloseable {
 
     public NodeLoop getLoop(int loopIndex) {
         return loops.get(loopIndex);
+    }
+
+    /** Any thread but a loop may use it. */
+    public Disk getDisk() {
+        return storage.getDisk();
     }
 
     public KeyRotation getKeyRotation() {

@@ -4,6 +4,7 @@ import java.util.function.LongSupplier;
 import wold.catalog.CatalogChanges;
 import wold.catalog.StreamChanges;
 import wold.metadata.ClusterMap;
+import wold.metadata.ClusterVersions;
 import wold.metadata.ControlContext;
 import wold.metadata.MapChange.Outcome;
 import wold.metadata.MapCommand;
@@ -34,6 +35,14 @@ record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis) {
             case MapCommand.AddAccessKey add -> catalog.addAccessKey(map, add.accessKey());
             case MapCommand.RevokeAccessKey revoke -> catalog.revokeAccessKey(map, revoke.id());
             case MapCommand.RecordKeyUse use -> catalog.recordKeyUse(map, use.id(), use.useMillis());
+            case MapCommand.ReportVersions report ->
+                Outcome.accept(
+                        map.withVersions(map.versions().withReport(map.topology(), report.nodeId(), report.range())));
+            case MapCommand.FinalizeUpgrade upgrade -> ClusterVersions.requireVersion(map, upgrade.version());
+            case MapCommand.InitializeSettings initial ->
+                Outcome.accept(map.withSettings(initial.settings().withValues(map.settings())));
+            case MapCommand.UpdateSettings update ->
+                Outcome.accept(map.withSettings(map.settings().withValues(update.settings())));
             case MapCommand.AddNode add -> MembershipChanges.addNode(map, add.member());
             case MapCommand.RemoveNode remove -> MembershipChanges.removeNode(map, remove.name(), remove.member());
             case MapCommand.UpdateSite update -> MembershipChanges.updateSite(map, update);

@@ -25,6 +25,6 @@ public interface Membership {
         removeNode(requester, name, null, callback);
     }
 
-    /** Answers NOT_FOUND if there is no site of that name. */
-    void updateSite(@Nullable Requester requester, MapCommand.UpdateSite update, Consumer<MapStatus> callback);
+    /** Has the metadata group's leader execute {@code command}. */
+    void sendCommand(@Nullable Requester requester, MapCommand command, Consumer<MapStatus> callback);
 }

@@ -165,8 +165,8 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     @Override
-    public void updateSite(@Nullable Requester requester, MapCommand.UpdateSite update, Consumer<MapStatus> callback) {
-        metadata.sendCommand(requester, update, result -> callback.accept(result.status()));
+    public void sendCommand(@Nullable Requester requester, MapCommand command, Consumer<MapStatus> callback) {
+        metadata.sendCommand(requester, command, result -> callback.accept(result.status()));
     }
 
     /** Reads the current map, and routes by it without waiting for gossip. */

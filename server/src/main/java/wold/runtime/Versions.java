@@ -1,20 +1,28 @@
 package wold.runtime;
 
-/** What this build writes and accepts. docs/operations.md has the upgrade procedure. */
+/**
+ * What this build writes and accepts. A cluster version covers every peer message and everything in a data directory.
+ * docs/upgrades.md has the rules for changing either. No field is a compile-time constant, so that a test can build the next
+ * release by replacing this class.
+ */
 public final class Versions {
-    public static final String RELEASE = "0.4.0";
+    private record Build(String release, VersionRange supported, int minDataFormat) {}
 
-    /** Covers everything in a data directory: files, log entries, rows and the cluster map. */
-    public static final int DATA_FORMAT = 4;
+    private static final Build BUILD = new Build("0.4.0", new VersionRange(4, 4), 1);
 
-    /** The oldest data format that a start converts. */
-    public static final int MIN_DATA_FORMAT = 1;
+    public static final String RELEASE = BUILD.release();
 
-    /** Covers the framing and every peer message of every package. Peers must have the same value. */
-    public static final int PEER_PROTOCOL = 4;
+    /** The cluster versions that this build can write. */
+    public static final VersionRange SUPPORTED = BUILD.supported();
 
-    public static final String DESCRIPTION = "wold " + RELEASE + " (data format " + DATA_FORMAT
-            + ", converts from format " + MIN_DATA_FORMAT + "; peer protocol " + PEER_PROTOCOL + ")";
+    /** The cluster version of a new or converted data directory. */
+    public static final int DATA_FORMAT = SUPPORTED.min();
+
+    /** The lowest cluster version of a data directory that a start accepts. */
+    public static final int MIN_DATA_FORMAT = BUILD.minDataFormat();
+
+    public static final String DESCRIPTION =
+            "wold " + RELEASE + " (" + SUPPORTED + "; opens data from version " + MIN_DATA_FORMAT + ")";
 
     private Versions() {}
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import wold.crypto.RecordCipher;
+import wold.runtime.Disk;
 import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
@@ -99,6 +100,10 @@ public final class NodeStorage implements AutoCloseable {
             environment.disk().close();
             throw e;
         }
+    }
+
+    public Disk getDisk() {
+        return stallDetector;
     }
 
     public RecordCipher getCipher() {

@@ -13,6 +13,7 @@ import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.metadata.rights.Rights;
 import wold.routing.Member;
+import wold.runtime.VersionRange;
 
 class MapCommandCodecTest {
     @Test
@@ -51,6 +52,10 @@ class MapCommandCodecTest {
                 new MapCommand.AddAccessKey(key),
                 new MapCommand.RevokeAccessKey("id"),
                 new MapCommand.RecordKeyUse("id", 7),
+                new MapCommand.ReportVersions(7, new VersionRange(4, 5)),
+                new MapCommand.FinalizeUpgrade(5),
+                new MapCommand.InitializeSettings(ClusterSettings.NONE.withDefaults()),
+                new MapCommand.UpdateSettings(new ClusterSettings(Map.of("leader_sites", 2))),
                 new MapCommand.AddNode(member),
                 new MapCommand.RemoveNode("a7", member),
                 new MapCommand.UpdateSite("a", null, 50));

@@ -58,7 +58,7 @@ class ControllerTest {
     @Test
     void leadsFromThePreferredSiteExceptWhileItLacksANode() {
         cluster.awaitStatus(
-                callback -> cluster.getHost(2).updateSite(null, new MapCommand.UpdateSite("c", 1, null), callback));
+                callback -> cluster.getHost(2).sendCommand(null, new MapCommand.UpdateSite("c", 1, null), callback));
         cluster.runUntil(10_000, () -> getTopology().getLeaderSites().equals(List.of("c", "a", "b")));
         assertThat(getTopology().getSites()).containsExactly("a", "b", "c");
 

@@ -509,7 +509,7 @@ class DiskFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Versions.MIN_DATA_FORMAT - 1, Versions.DATA_FORMAT + 1})
+    @ValueSource(ints = {0, 5})
     void refusesUnknownDataFormatWithoutChangingTheDisk(int dataFormat) throws IOException {
         runNode(node -> node.commitRecords("first"));
         Path ownerFile = root.resolve("data/state/owner");

@@ -29,7 +29,6 @@ import wold.tools.encryption.PurgeCommand;
 /** The command line. The {@code wold} script chooses the JVM, and handles the commands that the footer lists. */
 @Command(
         name = "wold",
-        version = Versions.DESCRIPTION,
         description = "A transactional key-value store for three sites, with the DynamoDB API.",
         footer = {
             "  java         Run a Java program with the client library and the AWS SDK.",
@@ -88,9 +87,10 @@ public final class Main {
         addHelpOption(commandLine);
         commandLine
                 .getCommandSpec()
+                .version(Versions.DESCRIPTION)
                 .addOption(CommandLine.Model.OptionSpec.builder("--version")
                         .versionHelp(true)
-                        .description("Show the release, its data format and its peer protocol.")
+                        .description("Show the release and the cluster versions that it supports.")
                         .build());
         return commandLine;
     }

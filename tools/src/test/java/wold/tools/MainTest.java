@@ -10,7 +10,7 @@ import wold.runtime.Versions;
 
 class MainTest {
     @Test
-    void printsReleaseDataFormatAndPeerProtocol() {
+    void printsReleaseAndClusterVersions() {
         var output = new StringWriter();
         var writer = new PrintWriter(output, true);
 
@@ -19,8 +19,8 @@ class MainTest {
         assertThat(output.toString())
                 .contains(
                         Versions.RELEASE,
-                        "data format " + Versions.DATA_FORMAT,
-                        "peer protocol " + Versions.PEER_PROTOCOL);
+                        Versions.SUPPORTED.toString(),
+                        "data from version " + Versions.MIN_DATA_FORMAT);
     }
 
     @Test

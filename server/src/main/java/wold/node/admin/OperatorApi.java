@@ -88,37 +88,51 @@ public final class OperatorApi {
                 "DescribeReplicas",
                 _ -> (_, callback) -> renderJson(
                         current -> ReplicaInventory.createFrom(current.status(), node.getUptimeMillis()), callback));
+        var changeOperations = new HashMap<String, Function<Requester, GatewayExtensions.AdminOperation>>();
+        changeOperations.put("FoundShards", _ -> new BootstrapShardsOperation(node));
+        changeOperations.put(
+                "ResetShards",
+                requester -> new ResetShardsOperation(node, requester.accessKey(), recoveryAuthority, executor));
+        changeOperations.put(
+                "ScanAttempts",
+                requester -> new ScanAttemptsOperation(
+                        node, requester.accessKey().rights().mayGetEveryItem()));
+        changeOperations.put(
+                "FenceShards",
+                _ -> (_, callback) ->
+                        loop.getCatalog().refresh(status -> fenceShards(loop.getCatalog(), status, callback)));
+        changeOperations.put(
+                "ListCachedKeyIds",
+                _ -> (_, callback) -> renderJson(_ -> node.getMap().accessKeys().keySet(), callback));
+        changeOperations.put("ReloadMasterKeys", _ -> encryption::reloadMasterKeys);
+        changeOperations.put("RotateDataKey", _ -> encryption::rotateDataKey);
+        changeOperations.put(
+                "RestartNode",
+                requester -> new RestartNodeOperation(loop.getCatalog(), requester.accessKey(), startRestart));
+        changeOperations.put(
+                "FinalizeUpgrade", requester -> new FinalizeUpgradeOperation(loop.getMembership(), requester));
+        changeOperations.put("UpdateSite", requester -> new UpdateSiteOperation(loop.getMembership(), requester));
+        changeOperations.put(
+                "RemoveNode",
+                requester -> (body, callback) -> removeNode(loop.getMembership(), requester, body, callback));
         return new GatewayExtensions(
                 Map.of(
                         "/health", callback -> callback.accept(Response.createText(200, TEXT, "ok\n")),
                         "/ready", callback -> renderSnapshot(OperatorApi::renderReadiness, callback),
                         "/metrics", callback -> renderSnapshot(Metrics::renderMetrics, callback)),
-                Map.of(
-                        "FoundShards",
-                        _ -> new BootstrapShardsOperation(node),
-                        "ResetShards",
-                        requester -> new ResetShardsOperation(node, requester.accessKey(), recoveryAuthority, executor),
-                        "ScanAttempts",
-                        requester -> new ScanAttemptsOperation(
-                                node, requester.accessKey().rights().mayGetEveryItem()),
-                        "FenceShards",
-                        _ -> (_, callback) ->
-                                loop.getCatalog().refresh(status -> fenceShards(loop.getCatalog(), status, callback)),
-                        "ListCachedKeyIds",
-                        _ -> (_, callback) ->
-                                renderJson(_ -> node.getMap().accessKeys().keySet(), callback),
-                        "ReloadMasterKeys",
-                        _ -> encryption::reloadMasterKeys,
-                        "RotateDataKey",
-                        _ -> encryption::rotateDataKey,
-                        "RestartNode",
-                        requester -> new RestartNodeOperation(loop.getCatalog(), requester.accessKey(), startRestart),
-                        "UpdateSite",
-                        requester -> new UpdateSiteOperation(loop.getMembership(), requester),
-                        "RemoveNode",
-                        requester -> (body, callback) -> removeNode(loop.getMembership(), requester, body, callback)),
+                changeOperations,
                 readOperations,
                 snapshotOperations);
+    }
+
+    /** Answers the results that all map commands share. */
+    static Response createResponse(MapStatus status) {
+        return switch (status) {
+            case OK -> Response.EMPTY_JSON;
+            case UNAUTHORIZED -> Failures.UNKNOWN_KEY;
+            case REPEATED -> Failures.REPEATED_CALL;
+            default -> ApiError.UNAVAILABLE.toResponse("The metadata group answered " + status);
+        };
     }
 
     private void renderJson(Function<ProcessStatus, Object> createReport, Consumer<Response> callback) {

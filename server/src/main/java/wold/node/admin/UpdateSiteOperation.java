@@ -8,7 +8,6 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
-import wold.gateway.api.Failures;
 import wold.gateway.http.Response;
 import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
@@ -56,18 +55,13 @@ record UpdateSiteOperation(Membership membership, Requester requester) implement
             callback.accept(ApiError.VALIDATION.toResponse(String.valueOf(exception.getMessage())));
             return;
         }
-        membership.updateSite(requester, request.createCommand(), status -> callback.accept(createResponse(status)));
+        membership.sendCommand(requester, request.createCommand(), status -> callback.accept(createResponse(status)));
     }
 
     private Response createResponse(MapStatus status) {
-        return switch (status) {
-            case OK -> Response.EMPTY_JSON;
-            case UNAUTHORIZED -> Failures.UNKNOWN_KEY;
-            case REPEATED -> Failures.REPEATED_CALL;
-            case NOT_FOUND ->
-                ApiError.RESOURCE_NOT_FOUND.toResponse("Name is not one of sites="
-                        + membership.getMap().topology().getSites());
-            default -> ApiError.UNAVAILABLE.toResponse("The metadata group answered " + status);
-        };
+        return status == MapStatus.NOT_FOUND
+                ? ApiError.RESOURCE_NOT_FOUND.toResponse("Name is not one of sites="
+                        + membership.getMap().topology().getSites())
+                : OperatorApi.createResponse(status);
     }
 }

@@ -233,6 +233,14 @@ public final class Metrics {
     private void addProcessMetrics(ProcessStatus snapshot) {
         TransportCounters transport = snapshot.transport();
         addGauge("ready", "1 if /ready answers 200", snapshot.findUnreadyReason() == null ? 1 : 0);
+        addGauge(
+                "cluster_version",
+                "The cluster version whose formats this node writes",
+                snapshot.versions().activeVersion());
+        addGauge(
+                "max_cluster_version",
+                "The highest cluster version that this node's release supports",
+                snapshot.versions().maxVersion());
         addGauge("warming_up", "1 until the JVM has compiled the code of a failover", snapshot.warmingUp() ? 1 : 0);
         addGauge(
                 "admission_level",

@@ -24,6 +24,7 @@ import wold.transaction.support.TransactionStatistics;
  * The response of {@code DescribeNode}. Counts run from {@code startMillis}, the start of the process.
  *
  * @param clusterId null before release 0.4.0
+ * @param versions null before release 0.4.0
  * @param unreadyReason null if the node is ready
  * @param ledShards the shards that this node serves as leader
  * @param latencyMicros a compressed HdrHistogram of all requests
@@ -34,6 +35,7 @@ import wold.transaction.support.TransactionStatistics;
 public record NodeReport(
         int id,
         @Nullable String clusterId,
+        @Nullable NodeVersions versions,
         long startMillis,
         @Nullable String unreadyReason,
         boolean warmingUp,
@@ -76,6 +78,7 @@ public record NodeReport(
         return new NodeReport(
                 status.self().id(),
                 snapshot.clusterId(),
+                snapshot.versions(),
                 ManagementFactory.getRuntimeMXBean().getStartTime(),
                 snapshot.findUnhealthyReason(),
                 snapshot.warmingUp(),

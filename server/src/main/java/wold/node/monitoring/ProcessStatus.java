@@ -19,6 +19,7 @@ import wold.transport.TransportCounters;
 public record ProcessStatus(
         String clusterId,
         NodeStatus status,
+        NodeVersions versions,
         List<GatewayStatistics> gateways,
         @Nullable String startupPhase,
         boolean warmingUp,
@@ -38,6 +39,11 @@ public record ProcessStatus(
         if (draining) {
             return NodeReport.SHUTTING_DOWN;
         }
+        String reason = findServingProblem();
+        return reason == null || versions.conflict() == null ? reason : versions.conflict() + "; " + reason;
+    }
+
+    private @Nullable String findServingProblem() {
         if (refusedAsRemoved) {
             return "not a member of the cluster: its id was removed; use a new id and an empty data directory";
         }

@@ -36,6 +36,8 @@ public final class OwnerFile {
 
     /** Returns null if the file is missing or damaged, and throws if it names another owner or an unknown format. */
     public static @Nullable Content readContent(Disk disk, String clusterId, int nodeId) {
+        int finalizedVersion = VersionFile.readVersion(disk);
+        checkNotNewer(finalizedVersion);
         if (!disk.listFiles().contains(NAME)) {
             return null;
         }
@@ -50,10 +52,12 @@ public final class OwnerFile {
         if (body == null) {
             return null;
         }
-        int dataFormat = Byte.toUnsignedInt(content[0]);
-        if (dataFormat < Versions.MIN_DATA_FORMAT || dataFormat > Versions.DATA_FORMAT) {
-            throw new IllegalStateException("the data directory has data format=" + dataFormat + ", but this is "
-                    + Versions.DESCRIPTION + "; start the release that wrote it");
+        int dataFormat = Math.max(finalizedVersion, Byte.toUnsignedInt(content[0]));
+        checkNotNewer(dataFormat);
+        if (dataFormat < Versions.MIN_DATA_FORMAT) {
+            throw new IllegalStateException(Versions.DESCRIPTION + " is too new for a data directory with data format="
+                    + dataFormat + "; first start a release that supports cluster versions " + dataFormat + " to "
+                    + (dataFormat + 1) + ", and run `wold cluster finalize`");
         }
         String ownerClusterId = new String(body.readBytes(), UTF_8);
         int ownerNodeId = body.readInt();
@@ -63,5 +67,14 @@ public final class OwnerFile {
                             .formatted(ownerNodeId, ownerClusterId, nodeId, clusterId));
         }
         return new Content(dataFormat, body.readLong());
+    }
+
+    private static void checkNotNewer(int dataFormat) {
+        if (dataFormat > Versions.SUPPORTED.max()) {
+            throw new IllegalStateException(
+                    Versions.DESCRIPTION + " is too old for a data directory with data format=" + dataFormat
+                            + "; a finalized upgrade cannot be rolled back, so start a release that supports cluster version "
+                            + dataFormat);
+        }
     }
 }

@@ -279,7 +279,7 @@ class TcpNetworkTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Versions.PEER_PROTOCOL - 1, Versions.PEER_PROTOCOL + 1})
+    @ValueSource(ints = {3, 5})
     void answersAnotherProtocolVersionWithItsOwnAndCloses(int version) throws IOException {
         Peer second = new Peer(2);
         try (Socket toSecond = new Socket(InetAddress.getLoopbackAddress(), second.port)) {
@@ -288,7 +288,7 @@ class TcpNetworkTest {
             toSecond.getOutputStream().write(HandshakeFrames.encodeFrame(version, 2));
             toSecond.setSoTimeout(10_000);
             assertThat(new String(toSecond.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
-                    .contains("WOLD" + (char) Versions.PEER_PROTOCOL);
+                    .contains("WOLD" + (char) Versions.SUPPORTED.min());
         }
     }
 

@@ -18,6 +18,7 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import wold.codec.DecodingException;
+import wold.runtime.VersionRange;
 
 class FrameCodecTest {
     private static final int MAX_LENGTH = 5000;
@@ -90,8 +91,14 @@ class FrameCodecTest {
 
     @Test
     void handshakeMutationsDecodeDifferentlyOrFailCleanly() {
-        Handshake handshake =
-                new Handshake(2, "cluster", new PeerIdentity(7, "a0", "a", "127.0.0.1:1"), 300, "refusal", 5, 6);
+        Handshake handshake = new Handshake(
+                new PeerVersions.Offer("0.5.0", new VersionRange(4, 5), 5),
+                "cluster",
+                new PeerIdentity(7, "a0", "a", "127.0.0.1:1"),
+                300,
+                "refusal",
+                5,
+                6);
         assertThat(Handshake.decode(handshake.encode())).isEqualTo(handshake);
         Random random = new Random(3);
         for (int i = 0; i < 5000; i++) {

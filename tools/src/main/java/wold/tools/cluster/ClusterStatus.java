@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.node.monitoring.ClusterReport;
 import wold.node.monitoring.NodeReport;
+import wold.node.monitoring.NodeVersions;
 import wold.node.monitoring.Slowdown;
 import wold.node.tls.CertificateStatus;
 import wold.raft.ReplicaStatus;
@@ -44,6 +45,11 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         boolean hasRefusedKey() {
             return Stream.of("UnrecognizedClientException", "AccessDeniedException", "InvalidSignatureException")
                     .anyMatch(failure::startsWith);
+        }
+
+        /** Is empty if the node did not answer, or runs a release before 0.4.0. */
+        public Optional<NodeVersions> findVersions() {
+            return Optional.ofNullable(report).map(NodeReport::versions);
         }
 
         public boolean isReady() {
@@ -161,7 +167,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     }
 
     /** A copy of the cluster file can still list a removed node. */
-    private Stream<NodeView> streamUnremovedNodes() {
+    Stream<NodeView> streamUnremovedNodes() {
         Set<Integer> removedIds = placement == null
                 ? Set.of()
                 : placement.nodes().stream()
@@ -262,20 +268,24 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     }
 
     public String formatText() {
-        String rowFormat = "%-8s %-6s %-26s %8s %8s  %s%n";
-        StringBuilder text =
-                new StringBuilder(rowFormat.formatted("NODE", "SITE", "ENDPOINT", "REPLICAS", "LEADERS", "STATE"));
+        String rowFormat = "%-8s %-6s %-26s %-8s %8s %8s  %s%n";
+        StringBuilder text = new StringBuilder(
+                rowFormat.formatted("NODE", "SITE", "ENDPOINT", "RELEASE", "REPLICAS", "LEADERS", "STATE"));
         for (NodeView view : nodes) {
             NodeReport report = view.report();
             text.append(rowFormat.formatted(
                     view.node().name(),
                     view.node().site(),
                     view.node().endpoint(),
+                    view.findVersions().map(NodeVersions::release).orElse("-"),
                     report == null ? "-" : report.replicaCount(),
                     report == null ? "-" : report.ledShards().size(),
                     describeNode(view)));
         }
         text.append(formatSummary());
+        new ClusterUpgrade(this)
+                .describeVersion()
+                .ifPresent(line -> text.append('\n').append(line));
         listProblems().forEach(line -> text.append('\n').append(line));
         return text.toString();
     }

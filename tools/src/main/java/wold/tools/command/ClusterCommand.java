@@ -15,6 +15,7 @@ import wold.tools.cluster.ClusterBootstrap;
 import wold.tools.cluster.ClusterDirectory;
 import wold.tools.cluster.ClusterRollback;
 import wold.tools.cluster.ClusterStatus;
+import wold.tools.cluster.ClusterUpgrade;
 import wold.tools.cluster.CommandException;
 import wold.tools.cluster.DisasterRecovery;
 import wold.tools.cluster.LocalCluster;
@@ -24,7 +25,7 @@ import wold.tools.cluster.RollingRestart;
 @Command(
         name = "cluster",
         description =
-                "Run a three-site cluster on this machine; found, status, restart, reset-date-floor, remove-node, recover and rollback also serve a deployed one.",
+                "Run a three-site cluster on this machine; found, status, restart, finalize, reset-date-floor, remove-node, recover and rollback also serve a deployed one.",
         subcommands = ClusterStartCommand.class)
 public final class ClusterCommand {
     /** Exit code 2 denotes a usage error. */
@@ -106,6 +107,25 @@ public final class ClusterCommand {
         try (AdminClient client = new AdminClient(cluster.readClusterFile())) {
             new RollingRestart(cluster, client, Duration.ofSeconds(timeoutSeconds))
                     .restartNodes(batchPercent, System.out::println);
+        }
+    }
+
+    @Command(
+            name = "finalize",
+            description = "End a rolling upgrade: start to write the new release's formats. Cannot be undone.")
+    void finalizeUpgrade(
+            @Mixin DirectoryOption directory,
+            @Option(
+                            names = "--timeout-seconds",
+                            defaultValue = "60",
+                            paramLabel = "N",
+                            description = "The longest wait for the nodes. Default: ${DEFAULT-VALUE}.")
+                    int timeoutSeconds) {
+        if (timeoutSeconds < 1) {
+            throw new CommandException("expected a positive --timeout-seconds=" + timeoutSeconds);
+        }
+        try (AdminClient client = new AdminClient(new ClusterDirectory(directory.path).readClusterFile())) {
+            System.out.println(ClusterUpgrade.finalizeUpgrade(client, Duration.ofSeconds(timeoutSeconds)));
         }
     }
 
