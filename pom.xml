@@ -16,6 +16,11 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jvm.options>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</jvm.options>
+    <!-- Test classes run in three JVMs for every ten cores, and at least one. -->
+    <forkCount>0.3C</forkCount>
+    <!-- True runs only the tests of the testing module. -->
+    <wold.skipProductTests>false</wold.skipProductTests>
+    <skipTests>${wold.skipProductTests}</skipTests>
   </properties>
 
   <dependencyManagement>
@@ -45,8 +50,6 @@
         <artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
         <configuration>
           <argLine>${jvm.options}</argLine>
-          <!-- Test classes run in three JVMs for every ten cores, and at least one. -->
-          <forkCount>0.3C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>

@@ -3,6 +3,10 @@
   <parent><groupId>wold</groupId><artifactId>wold-parent</artifactId><version>0.4.0</version></parent>
   <artifactId>wold-testing</artifactId>
 
+  <properties>
+    <skipTests>false</skipTests>
+  </properties>
+
   <dependencies>
     <dependency><groupId>wold</groupId><artifactId>wold-tools</artifactId><version>${project.version}</version></dependency>
   </dependencies>
