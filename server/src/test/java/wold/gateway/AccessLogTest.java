@@ -72,6 +72,15 @@ class AccessLogTest {
     }
 
     @Test
+    void measuresTheLatencyOnlyOfDataOperations() throws IOException {
+        sendRequest("GetItem", GET_ACCOUNT);
+        sendRequest("ListTables", "{}");
+        sendRequest("ListAccessKeys", "{}");
+
+        assertThat(server.getStatistics().latencyMicros().getTotalCount()).isOne();
+    }
+
+    @Test
     void limitsBadSignaturesWithoutHidingDenials() throws IOException {
         server.signer = new RequestSigner(GatewayFixture.ROOT_KEY.id(), "wrong", GatewayFixture.REGION);
         for (int i = 0; i < AccessLog.MAX_DENIALS_PER_SECOND + 7; i++) {

@@ -155,13 +155,25 @@ public final class Api {
 
     /** Returns the name of the supported operation that {@code target} denotes. */
     public @Nullable String findOperationName(@Nullable CharSequence target) {
-        ApiOperation operation = target == null ? null : operationsByTarget.get(AsciiString.of(target));
+        ApiOperation operation = findOperation(target);
         return operation == null ? null : operation.name();
+    }
+
+    private @Nullable ApiOperation findOperation(@Nullable CharSequence target) {
+        return target == null ? null : operationsByTarget.get(AsciiString.of(target));
+    }
+
+    /** Returns whether {@code target} reads or writes items or streams, as applications do. */
+    public boolean isDataOperation(@Nullable CharSequence target) {
+        ApiOperation operation = findOperation(target);
+        return operation != null
+                && (operation.access() == ApiOperation.Access.READ_ITEMS
+                        || operation.access() == ApiOperation.Access.WRITE_ITEMS);
     }
 
     /** Returns whether the audit log records the requests for {@code target}. */
     public boolean isAudited(@Nullable CharSequence target) {
-        ApiOperation operation = target == null ? null : operationsByTarget.get(AsciiString.of(target));
+        ApiOperation operation = findOperation(target);
         return operation != null && operation.access() == ApiOperation.Access.ADMINISTER;
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,6 +14,8 @@ import picocli.CommandLine.Parameters;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterBootstrap;
 import wold.tools.cluster.ClusterDirectory;
+import wold.tools.cluster.ClusterFile;
+import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.ClusterRollback;
 import wold.tools.cluster.ClusterStatus;
 import wold.tools.cluster.ClusterUpgrade;
@@ -30,6 +33,28 @@ import wold.tools.cluster.RollingRestart;
 public final class ClusterCommand {
     /** Exit code 2 denotes a usage error. */
     private static final int DEGRADED_EXIT_CODE = 3;
+
+    static final class StatusSource {
+        @ArgGroup(exclusive = false)
+        @Nullable
+        DirectoryOption directory;
+
+        @ArgGroup(exclusive = false)
+        @Nullable
+        ClusterFileOption file;
+
+        ClusterFile readClusterFile() {
+            return directory == null
+                    ? Objects.requireNonNull(file).readFile()
+                    : new ClusterDirectory(directory.path).readClusterFile();
+        }
+
+        List<String> listIsolatedNames() {
+            return directory != null && LocalCluster.isLocal(new ClusterDirectory(directory.path))
+                    ? directory.openCluster().listIsolatedNames()
+                    : List.of();
+        }
+    }
 
     static final class DirectoryOption {
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
@@ -58,13 +83,11 @@ public final class ClusterCommand {
             name = "status",
             description =
                     "Show nodes, leaders and waiting shards. Exits with 0 if all is healthy, 1 if a shard does not serve, and 3 if all shards serve but a node is degraded.")
-    int printStatus(@Mixin DirectoryOption directory) {
-        ClusterDirectory cluster = new ClusterDirectory(directory.path);
-        try (AdminClient client = new AdminClient(cluster.readClusterFile())) {
+    int printStatus(@ArgGroup(multiplicity = "1") StatusSource source) {
+        try (AdminClient client = new AdminClient(source.readClusterFile())) {
             ClusterStatus status = ClusterStatus.fetchStatus(client);
             System.out.println(status.formatText());
-            List<String> isolatedNames =
-                    LocalCluster.isLocal(cluster) ? directory.openCluster().listIsolatedNames() : List.of();
+            List<String> isolatedNames = source.listIsolatedNames();
             if (!isolatedNames.isEmpty()) {
                 System.out.println("Isolated: " + String.join(", ", isolatedNames));
             }
