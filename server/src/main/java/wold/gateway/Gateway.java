@@ -121,4 +121,8 @@ public final class Gateway {
     public GatewayStatistics getStatistics() {
         return dispatcher.getStatistics(server);
     }
+
+    public void setClientTimeoutMillis(int millis) {
+        server.setClientTimeoutMillis(millis);
+    }
 }

@@ -51,6 +51,10 @@ public record ClusterSettings(Map<String, Integer> valueByName) {
         return valueByName.getOrDefault(setting.getName(), valueIfAbsent);
     }
 
+    public int getValue(Setting setting) {
+        return getValue(setting, setting.defaultValue);
+    }
+
     public boolean isComplete() {
         return valueByName.keySet().containsAll(Setting.listNames());
     }

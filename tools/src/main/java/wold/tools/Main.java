@@ -18,6 +18,7 @@ import wold.tools.command.DevCommand;
 import wold.tools.command.KeyCommand;
 import wold.tools.command.RollbackCommand;
 import wold.tools.command.ServerCommand;
+import wold.tools.command.SettingCommand;
 import wold.tools.command.SiteCommand;
 import wold.tools.command.StatusPageCommand;
 import wold.tools.command.StreamCommand;
@@ -52,6 +53,7 @@ public final class Main {
             BenchCommand.class,
             StatusPageCommand.class,
             SiteCommand.class,
+            SettingCommand.class,
             TableCommand.class,
             TransactionCommand.class,
             StreamCommand.class,

@@ -21,7 +21,7 @@ final class ConnectionAdmission {
 
     private final Clock clock;
     private final AdmissionPolicy policy;
-    private final long maxWaitNanos;
+    private long maxWaitNanos;
     private final ArrayDeque<PendingStart> pendingStarts = new ArrayDeque<>();
     private final ArrayDeque<Reservation> reservations = new ArrayDeque<>();
 
@@ -81,5 +81,9 @@ final class ConnectionAdmission {
         while (!reservations.isEmpty() && reservations.getFirst().deadlineNanos < nowNanos) {
             reservations.removeFirst().connection.close();
         }
+    }
+
+    void setClientTimeoutMillis(int millis) {
+        maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(millis);
     }
 }

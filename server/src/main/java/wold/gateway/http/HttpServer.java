@@ -31,7 +31,7 @@ public final class HttpServer {
     private final Clock clock;
     private final ArrivalContext arrivals;
     private final ToIntFunction<Channel> kernelOutputCounter;
-    private final HttpSettings settings;
+    private HttpSettings settings;
     private final HttpMemory memory;
     private final AdmissionPolicy policy;
     private final RequestHandler handler;
@@ -166,6 +166,11 @@ public final class HttpServer {
                 candidates.removeLast().closeAndRelease();
             } while (!candidates.isEmpty() && memory.checkTransfers(policy, EVICTION_TARGET_PERCENT) != null);
         }
+    }
+
+    public void setClientTimeoutMillis(int millis) {
+        settings = settings.withClientLimits(settings.maxConnections(), millis);
+        connectionAdmission.setClientTimeoutMillis(millis);
     }
 
     public int getConnectionCount() {

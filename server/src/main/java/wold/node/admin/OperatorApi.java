@@ -111,6 +111,7 @@ public final class OperatorApi {
                 requester -> new RestartNodeOperation(loop.getCatalog(), requester.accessKey(), startRestart));
         changeOperations.put(
                 "FinalizeUpgrade", requester -> new FinalizeUpgradeOperation(loop.getMembership(), requester));
+        changeOperations.put("UpdateSetting", requester -> new UpdateSettingOperation(loop.getMembership(), requester));
         changeOperations.put("UpdateSite", requester -> new UpdateSiteOperation(loop.getMembership(), requester));
         changeOperations.put(
                 "RemoveNode",

@@ -7,21 +7,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.item.ShardRanges;
 import wold.metadata.AccessKey;
-import wold.metadata.PlacementSettings;
+import wold.metadata.ClusterSettings;
 import wold.metadata.rights.Rights;
 import wold.node.NodeIdentity;
 import wold.routing.Member;
 import wold.routing.Topology;
-import wold.transaction.support.TransactionSettings;
 
 /**
  * The file that is the same on every node of a cluster.
  *
  * @param accountId the account that table ARNs must name, or null if only their table name counts
  * @param encryptedSecret if present, the secret of {@code initialKey}, which then has {@link AccessKey#UNKNOWN_SECRET}
+ * @param settings those in the file, which apply until the cluster map has values
  * @param isolationFile lists the sites and nodes that are cut off; set in local test clusters only
  */
 public record ClusterConfig(
@@ -33,18 +35,9 @@ public record ClusterConfig(
         AccessKey initialKey,
         @Nullable String encryptedSecret,
         List<Member> founders,
-        int replacementDelaySeconds,
-        int leaderSiteCount,
-        int clientTimeoutMillis,
+        ClusterSettings settings,
         List<InjectedDelay> injectedDelays,
         @Nullable Path isolationFile) {
-    public static final int DEFAULT_REPLACEMENT_DELAY_SECONDS =
-            (int) TimeUnit.NANOSECONDS.toSeconds(PlacementSettings.DEFAULT.replacementDelayNanos());
-
-    public static final int DEFAULT_LEADER_SITE_COUNT = PlacementSettings.DEFAULT.leaderSiteCount();
-
-    public static final int DEFAULT_CLIENT_TIMEOUT_MILLIS = TransactionSettings.DEFAULT.clientTimeoutMillis();
-
     private static final List<String> KEYS = List.of(
             "cluster_id",
             "region",
@@ -103,9 +96,7 @@ public record ClusterConfig(
                                 : 0),
                 isEncrypted ? table.parseString("encrypted_secret_access_key", EncryptedSecrets::checkSyntax) : null,
                 founders,
-                table.getInt("replacement_delay_seconds", 5, 86_400, DEFAULT_REPLACEMENT_DELAY_SECONDS),
-                table.getInt("leader_sites", 1, 2, DEFAULT_LEADER_SITE_COUNT),
-                table.getInt("client_timeout_millis", 200, 60_000, DEFAULT_CLIENT_TIMEOUT_MILLIS),
+                readSettings(table),
                 table.getTables("injected_delays", List.of("from_site", "to_site", "round_trip_millis")).stream()
                         .map(delay -> new InjectedDelay(
                                 readSite(delay, "from_site", sites),
@@ -117,6 +108,14 @@ public record ClusterConfig(
 
     public static AccessKey createInitialKey(String id, String secret, long creationMillis) {
         return new AccessKey(id, secret, Rights.ALL, "initial", creationMillis, 0, 0);
+    }
+
+    private static ClusterSettings readSettings(ConfigTable table) {
+        return new ClusterSettings(Stream.of(ClusterSettings.Setting.values())
+                .filter(setting -> table.hasKey(setting.getName()))
+                .collect(Collectors.toMap(
+                        ClusterSettings.Setting::getName,
+                        setting -> table.getInt(setting.getName(), setting.minValue, setting.maxValue))));
     }
 
     private static long parseWallMillis(String text) {

@@ -25,6 +25,7 @@ import wold.transaction.support.TransactionStatistics;
  *
  * @param clusterId null before release 0.4.0
  * @param versions null before release 0.4.0
+ * @param settings null before release 0.4.0
  * @param unreadyReason null if the node is ready
  * @param ledShards the shards that this node serves as leader
  * @param latencyMicros a compressed HdrHistogram of all requests
@@ -36,6 +37,7 @@ public record NodeReport(
         int id,
         @Nullable String clusterId,
         @Nullable NodeVersions versions,
+        @Nullable Settings settings,
         long startMillis,
         @Nullable String unreadyReason,
         boolean warmingUp,
@@ -73,12 +75,16 @@ public record NodeReport(
     /** {@code key} is users' data. */
     public record ContendedKey(String table, String key, long conflictCount) {}
 
+    /** The values that the node uses, and a description of each value of its file that differs. */
+    public record Settings(Map<String, Integer> values, List<String> differences) {}
+
     public static NodeReport createFrom(ProcessStatus snapshot, AccessKey caller) {
         NodeStatus status = snapshot.status();
         return new NodeReport(
                 status.self().id(),
                 snapshot.clusterId(),
                 snapshot.versions(),
+                snapshot.settings(),
                 ManagementFactory.getRuntimeMXBean().getStartTime(),
                 snapshot.findUnhealthyReason(),
                 snapshot.warmingUp(),

@@ -20,6 +20,7 @@ public record ProcessStatus(
         String clusterId,
         NodeStatus status,
         NodeVersions versions,
+        NodeReport.Settings settings,
         List<GatewayStatistics> gateways,
         @Nullable String startupPhase,
         boolean warmingUp,

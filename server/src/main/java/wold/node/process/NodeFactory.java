@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import wold.crypto.MasterKey;
 import wold.gateway.GatewaySettings;
 import wold.gateway.http.HttpSettings;
+import wold.metadata.ClusterSettings;
 import wold.node.Node;
 import wold.node.NodeEnvironment;
 import wold.node.NodeIdentity;
@@ -81,7 +82,8 @@ final class NodeFactory {
         return new GatewaySettings(
                 GatewaySettings.DEFAULT.maxInFlightRequests(),
                 HttpSettings.DEFAULT.withClientLimits(
-                        Math.max(1, connectionLimit), config.cluster().clientTimeoutMillis()));
+                        Math.max(1, connectionLimit),
+                        config.cluster().settings().getValue(ClusterSettings.Setting.CLIENT_TIMEOUT_MILLIS)));
     }
 
     static Node openNode(
@@ -116,12 +118,15 @@ final class NodeFactory {
                         .withTrustDisk(trustDisk),
                 defaults.raft().withMaxLogBytes(resources.getRaftLogBytes() / resources.loopCount()),
                 defaults.transaction()
-                        .withClientTimeoutMillis(config.cluster().clientTimeoutMillis())
+                        .withClientTimeoutMillis(
+                                config.cluster().settings().getValue(ClusterSettings.Setting.CLIENT_TIMEOUT_MILLIS))
                         .withMemoryLimits(resources.getLedgerBytes(), resources.getRequestBytes()),
                 defaults.placement()
                         .withPolicies(
-                                SECONDS.toNanos(config.cluster().replacementDelaySeconds()),
-                                config.cluster().leaderSiteCount()));
+                                SECONDS.toNanos(config.cluster()
+                                        .settings()
+                                        .getValue(ClusterSettings.Setting.REPLACEMENT_DELAY_SECONDS)),
+                                config.cluster().settings().getValue(ClusterSettings.Setting.LEADER_SITES)));
         try {
             // The directory holds the access keys.
             Directories.createDirectories(

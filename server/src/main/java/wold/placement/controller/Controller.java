@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import wold.catalog.TableMaintenance;
 import wold.catalog.TableTransitions;
 import wold.metadata.ClusterMap;
+import wold.metadata.ClusterSettings;
 import wold.metadata.ControlContext;
 import wold.metadata.ControlMessage.FinishedMoves;
 import wold.metadata.ControlMessage.Heartbeat;
@@ -129,7 +130,8 @@ public final class Controller {
 
     private Topology planTopology(ClusterMap map) {
         BitSet shedShards = shedder.planShedShards(map.topology(), context.getNanos());
-        Topology current = weightBalancer.applyWeights(liveness.updateStates(removeFinishedMoves(map.topology())));
+        Topology current =
+                weightBalancer.applyWeights(liveness.updateStates(removeFinishedMoves(map.topology()), map.settings()));
         Topology topology = removeDrainedNodes(Rebalancer.startMoves(
                 current,
                 liveness::isLive,
@@ -144,7 +146,10 @@ public final class Controller {
     /** Other home sites end all shedding. Leaders that are spread over two sites never gather in one. */
     private LeaderPlacement planLeaders(Topology topology, BitSet shedShards) {
         LeaderPlacement current = topology.getLeaderPlacement();
-        int siteCount = context.settings().leaderSiteCount();
+        int siteCount = context.getMap()
+                .settings()
+                .getValue(
+                        ClusterSettings.Setting.LEADER_SITES, context.settings().leaderSiteCount());
         List<Site> order = siteSelector.selectOrder(
                 topology.getSiteEntries(),
                 current.sites().stream().map(topology::getSiteEntry).toList(),

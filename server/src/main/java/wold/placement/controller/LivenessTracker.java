@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import wold.metadata.ClusterSettings;
 import wold.metadata.ControlMessage.Heartbeat;
 import wold.metadata.ControlMessage.ReplacementTimers;
 import wold.metadata.Health;
@@ -190,8 +192,11 @@ public final class LivenessTracker {
     }
 
     /** Marks silent nodes DEAD and returned nodes ACTIVE. Returns {@code topology} itself if no state changes. */
-    Topology updateStates(Topology topology) {
-        long delayNanos = Math.max(heartbeatTimeoutNanos, settings.replacementDelayNanos() - heartbeatTimeoutNanos);
+    Topology updateStates(Topology topology, ClusterSettings clusterSettings) {
+        int delaySeconds = clusterSettings.getValue(ClusterSettings.Setting.REPLACEMENT_DELAY_SECONDS, 0);
+        long replacementNanos =
+                delaySeconds == 0 ? settings.replacementDelayNanos() : TimeUnit.SECONDS.toNanos(delaySeconds);
+        long delayNanos = Math.max(heartbeatTimeoutNanos, replacementNanos - heartbeatTimeoutNanos);
         List<NodeEntry> nodes = new ArrayList<>();
         for (NodeEntry node : topology.getNodes()) {
             if (node.state() == State.DEAD && isLive(node.getId())) {

@@ -70,7 +70,7 @@ public final class ContentionTracker {
 
     private final TimerWheel timers;
     private final RandomGenerator random;
-    private final int clientTimeoutMillis;
+    private int clientTimeoutMillis;
     private final Map<ItemKey, Contention> contentionByKey = new HashMap<>();
     private final Long2LongHashMap conflictMillisByPrefix = new Long2LongHashMap(-1);
     /** A superset of that map's keys, small enough to stay in the CPU cache. */
@@ -283,5 +283,9 @@ public final class ContentionTracker {
             }
         }
         timers.scheduleTask(SWEEP_MILLIS, this::removeExpired);
+    }
+
+    public void setClientTimeoutMillis(int millis) {
+        clientTimeoutMillis = millis;
     }
 }

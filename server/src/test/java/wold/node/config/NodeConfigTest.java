@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wold.metadata.ClusterSettings;
 import wold.node.StartupException;
 import wold.node.warmup.WarmUp;
 
@@ -91,10 +92,15 @@ class NodeConfigTest {
 
     @Test
     void readsClientTimeoutWithinItsRange() throws IOException {
-        assertThat(readConfig(NODE, CLUSTER).cluster().clientTimeoutMillis()).isEqualTo(1_000);
+        assertThat(readConfig(NODE, CLUSTER)
+                        .cluster()
+                        .settings()
+                        .getValue(ClusterSettings.Setting.CLIENT_TIMEOUT_MILLIS))
+                .isEqualTo(1_000);
         assertThat(readConfig(NODE, CLUSTER + "client_timeout_millis = 500")
                         .cluster()
-                        .clientTimeoutMillis())
+                        .settings()
+                        .getValue(ClusterSettings.Setting.CLIENT_TIMEOUT_MILLIS))
                 .isEqualTo(500);
         assertThatThrownBy(() -> readConfig(NODE, CLUSTER + "client_timeout_millis = 1"))
                 .hasMessageContaining("client_timeout_millis is 1, expected 200 to");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import wold.metadata.ClusterSettings;
 import wold.metadata.ControlMessage;
 import wold.metadata.Health;
 import wold.metadata.PlacementSettings;
@@ -59,7 +60,7 @@ class LivenessTrackerTest {
                         nowNanos);
             }
             tracker.advanceTime(topology, nowNanos);
-            topology = tracker.updateStates(topology);
+            topology = tracker.updateStates(topology, ClusterSettings.NONE);
         }
     }
 

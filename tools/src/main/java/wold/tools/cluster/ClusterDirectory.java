@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import wold.gateway.api.ArnScope;
 import wold.gateway.signature.AccessKeys;
 import wold.metadata.AccessKey;
+import wold.metadata.ClusterSettings;
 import wold.node.config.ClusterConfig;
 import wold.node.config.EncryptedSecrets;
 import wold.node.config.FoundersFile;
@@ -117,9 +118,7 @@ public final class ClusterDirectory {
                         key,
                         encryptedSecret,
                         founders,
-                        ClusterConfig.DEFAULT_REPLACEMENT_DELAY_SECONDS,
-                        ClusterConfig.DEFAULT_LEADER_SITE_COUNT,
-                        ClusterConfig.DEFAULT_CLIENT_TIMEOUT_MILLIS,
+                        ClusterSettings.NONE.withDefaults(),
                         profile.listDelays(),
                         isolationFile)));
         if (file.caFile() != null) {

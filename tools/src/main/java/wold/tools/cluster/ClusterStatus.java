@@ -267,6 +267,23 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         return lines;
     }
 
+    public List<String> listSettingDifferences() {
+        Map<String, List<String>> namesByDifference = new TreeMap<>();
+        for (NodeView view : nodes) {
+            if (view.report() != null && view.report().settings() != null) {
+                for (String difference : view.report().settings().differences()) {
+                    namesByDifference
+                            .computeIfAbsent(difference, _ -> new ArrayList<>())
+                            .add(view.node().name());
+                }
+            }
+        }
+        return namesByDifference.entrySet().stream()
+                .map(entry ->
+                        "The cluster file of " + String.join(", ", entry.getValue()) + " has " + entry.getKey() + ".")
+                .toList();
+    }
+
     public String formatText() {
         String rowFormat = "%-8s %-6s %-26s %-8s %8s %8s  %s%n";
         StringBuilder text = new StringBuilder(
@@ -283,6 +300,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                     describeNode(view)));
         }
         text.append(formatSummary());
+        listSettingDifferences().forEach(line -> text.append('\n').append(line));
         new ClusterUpgrade(this)
                 .describeVersion()
                 .ifPresent(line -> text.append('\n').append(line));

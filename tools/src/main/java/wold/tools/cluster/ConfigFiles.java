@@ -24,9 +24,9 @@ final class ConfigFiles {
         appendEntry(text, "shards", config.shardCount());
         appendEntry(text, "replicas", config.replicaCount());
         appendEntry(text, "founders_file", ClusterDirectory.FOUNDERS_FILE);
-        appendEntry(text, "replacement_delay_seconds", config.replacementDelaySeconds());
-        appendEntry(text, "leader_sites", config.leaderSiteCount());
-        appendEntry(text, "client_timeout_millis", config.clientTimeoutMillis());
+        text.append("# Initial values. In a running cluster, use `wold setting set`.\n");
+        config.settings().valueByName().forEach((name, value) -> appendEntry(text, name, value));
+        text.append('\n');
         appendEntry(text, "access_key_id", config.initialKey().id());
         appendEntry(
                 text,

@@ -181,6 +181,8 @@ class AccessKeyClusterTest {
                 "RotateDataKey",
                 "RestartNode",
                 "UpdateSite",
+                "UpdateSetting",
+                "FinalizeUpgrade",
                 "RemoveNode")) {
             assertThat(sendRequest(monitorFile, operation, "{}").getErrorType())
                     .as(operation)
