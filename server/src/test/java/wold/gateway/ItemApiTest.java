@@ -108,7 +108,8 @@ class ItemApiTest {
         Reply reply = callTransaction(1, 0);
         assertThat(reply.response().retryAfterMillis()).isEqualTo(17);
         assertThat(reply.getJson().at("/CancellationReasons/0/Message").asString())
-                .isEqualTo("Transaction is ongoing for the item (table accounts, key {\"member_id\":{\"S\":\"m0\"}})");
+                .contains("replay", "new token")
+                .startsWith("Transaction is ongoing for the item (table accounts, key {\"member_id\":{\"S\":\"m0\"}})");
     }
 
     @Test

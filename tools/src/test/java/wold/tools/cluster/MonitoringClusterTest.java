@@ -69,6 +69,8 @@ class MonitoringClusterTest {
     @Test
     void statusExitCodeDistinguishesHealthyDegradedAndUnavailable() {
         assertThat(runStatusCommand()).isZero();
+        assertThat(Main.createCommandLine().execute("cluster", "status", "--cluster=" + cluster.getClusterFilePath()))
+                .isZero();
         cluster.stopNode("c0");
         waitForStatus(cluster, ClusterStatus::isServing);
         assertThat(runStatusCommand()).isEqualTo(3);

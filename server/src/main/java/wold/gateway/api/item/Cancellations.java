@@ -22,17 +22,30 @@ final class Cancellations {
     private static final String CONDITION_FAILED = "The conditional request failed";
     private static final String CONFLICT = "Transaction is ongoing for the item";
 
+    /** The first response has it too, so that a replay equals it. */
+    private static final String REPLAY_NOTE =
+            ". Every resend of this ClientRequestToken gets a replay of this conflict, even after the other transaction has ended. Retry with a new token";
+
     private Cancellations() {}
 
     /** {@code items} has one element for each reason, or none. */
     static Response describeTransaction(Result.Cancelled cancelled, List<ItemReference.Name> items) {
+        return describeCancellation(cancelled, items, REPLAY_NOTE);
+    }
+
+    static Response describeRead(Result.Cancelled cancelled, List<ItemReference.Name> items) {
+        return describeCancellation(cancelled, items, "");
+    }
+
+    private static Response describeCancellation(
+            Result.Cancelled cancelled, List<ItemReference.Name> items, String conflictNote) {
         var message = new StringJoiner(
                 ", ", "Transaction cancelled, please refer cancellation reasons for specific reasons [", "]");
         cancelled.reasons().forEach(reason -> message.add(getCodeName(reason)));
         return ApiError.TRANSACTION_CANCELED.toResponse(
                 message.toString(),
                 cancelled.retryAfterMillis(),
-                json -> writeReasons(json, cancelled.reasons(), items));
+                json -> writeReasons(json, cancelled.reasons(), items, conflictNote));
     }
 
     static Response describeRevoked(int actionCount) {
@@ -72,19 +85,25 @@ final class Cancellations {
     }
 
     static void writeReasons(JsonGenerator json, List<Reason> reasons, List<ItemReference.Name> items) {
+        writeReasons(json, reasons, items, "");
+    }
+
+    private static void writeReasons(
+            JsonGenerator json, List<Reason> reasons, List<ItemReference.Name> items, String conflictNote) {
         json.writeArrayPropertyStart("CancellationReasons");
         for (int index = 0; index < reasons.size(); index++) {
             Reason reason = reasons.get(index);
             json.writeStartObject().writeStringProperty("Code", getCodeName(reason));
             if (reason.code() != Reason.Code.NONE) {
-                writeDetails(json, reason, items.isEmpty() ? null : items.get(index));
+                writeDetails(json, reason, items.isEmpty() ? null : items.get(index), conflictNote);
             }
             json.writeEndObject();
         }
         json.writeEndArray();
     }
 
-    private static void writeDetails(JsonGenerator json, Reason reason, ItemReference.@Nullable Name item) {
+    private static void writeDetails(
+            JsonGenerator json, Reason reason, ItemReference.@Nullable Name item, String conflictNote) {
         String message = getMessage(reason);
         if (item != null) {
             String tableName = item.tableName();
@@ -96,7 +115,7 @@ final class Cancellations {
                 message += " (table " + tableName + (key == null ? "" : ", key " + Json.formatItem(key)) + ")";
             }
         }
-        json.writeStringProperty("Message", message);
+        json.writeStringProperty("Message", reason.code() == Reason.Code.CONFLICT ? message + conflictNote : message);
         Json.writeItemMember(json, "Item", getOldItem(reason));
     }
 

@@ -120,7 +120,7 @@ public final class GetRequests {
             if (result instanceof Result.Items found) {
                 call.respondWithObject(json -> writeResponses(json, reads, found, capacityDetail));
             } else if (result instanceof Result.Cancelled cancelled && !Call.isTableDeleted(result)) {
-                call.sendResponse(Cancellations.describeTransaction(
+                call.sendResponse(Cancellations.describeRead(
                         cancelled,
                         reads.stream().map(read -> read.item().getName()).toList()));
             } else {
