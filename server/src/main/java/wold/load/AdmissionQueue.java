@@ -233,6 +233,12 @@ public final class AdmissionQueue {
                 : Math.min(estimateDrainNanos(), waitNanos);
     }
 
+    /** Returns the state of each limit that can make a write wait. */
+    String describeLimits() {
+        return "queuedCount=" + writes.size() + ", budgetMicros=" + budgetNanos / 1000 + ", isWindowFull=" + isWindowFull()
+                + ", hasCheckpointBacklog=" + hasCheckpointBacklog;
+    }
+
     private long estimateDrainNanos() {
         return (long) ((double) queuedCostNanos * historyNanos.getSum() / Math.max(1, startedCostNanos.getSum()));
     }

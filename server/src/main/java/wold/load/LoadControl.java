@@ -1,5 +1,7 @@
 package wold.load;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.agrona.collections.LongHashSet;
@@ -11,6 +13,8 @@ import wold.runtime.LoopContext;
  * AdmissionLevel}, by which each gateway's {@link AdmissionPolicy} refuses the excess.
  */
 public final class LoadControl {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadControl.class);
+    private static final long LOG_INTERVAL_NANOS = MILLISECONDS.toNanos(10_000);
     private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
     /** Bounds the effect of a single pause on the level. */
     private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -32,6 +36,7 @@ public final class LoadControl {
 
     private long intervalStartNanos;
     private long undelayedNanos;
+    private long nextLogNanos;
     private boolean isSaturated;
 
     /** A write that has been queued for {@code maxWaitNanos} is refused. */
@@ -44,6 +49,7 @@ public final class LoadControl {
         queue = new AdmissionQueue(context.clock(), policy, maxWaitNanos);
         backgroundQueue = new BackgroundQueue(context.clock(), policy);
         intervalStartNanos = context.clock().getNanos();
+        nextLogNanos = intervalStartNanos;
     }
 
     public AdmissionQueue getQueue() {
@@ -112,6 +118,11 @@ public final class LoadControl {
         long lastingDelayNanos = queue.hasBurstCredit() ? Math.min(inputDelayNanos, delayNanos) : delayNanos;
         levels.finishInterval(level.updateLevel(context.loopIndex(), lastingDelayNanos, elapsedNanos), nowNanos);
         informedGateways.clear();
+        if (lastingDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS && getLevel() < AdmissionPolicy.MAX_RANK && nowNanos - nextLogNanos >= 0) {
+            nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
+            LOG.info("Overloaded: lagMillis={}, readDelayMillis={}, queueDelayMillis={}, {}", lagMeter.getMeanNanos() / 1_000_000,
+                    readDelayNanos / 1_000_000, queue.getDelayNanos() / 1_000_000, queue.describeLimits());
+        }
         long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
         boolean isDelayed = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2;
         undelayedNanos = isDelayed ? 0 : undelayedNanos + elapsedNanos;
