@@ -18,10 +18,15 @@ public final class SyncedSequenceFile {
     private static final int BYTES = 1 + Long.BYTES + Integer.BYTES;
 
     private final Disk disk;
+
+    /** A whole block bypasses the page cache. */
+    private final ByteBuffer block;
+
     private Disk.@Nullable File file;
 
-    SyncedSequenceFile(Disk disk) {
+    SyncedSequenceFile(Disk disk, int blockBytes) {
         this.disk = disk;
+        block = ByteBuffer.allocate(Math.max(BYTES, blockBytes));
     }
 
     /** Returns 0 if the file is missing or damaged. */
@@ -48,10 +53,7 @@ public final class SyncedSequenceFile {
             if (file == null) {
                 file = disk.openFile(NAME);
             }
-            file.write(
-                    ByteBuffer.wrap(
-                            Envelope.appendChecksum(Envelope.begin(VERSION).writeLong(sequence))),
-                    0);
+            file.writeUncached(block.clear().put(0, Envelope.appendChecksum(Envelope.begin(VERSION).writeLong(sequence))), 0);
             file.sync();
         } catch (StorageException e) {
             if (e.getKind() != StorageException.Kind.FULL) {
