@@ -235,8 +235,8 @@ public final class AdmissionQueue {
 
     /** Returns the state of each limit that can make a write wait. */
     String describeLimits() {
-        return "queuedCount=" + writes.size() + ", budgetMicros=" + budgetNanos / 1000 + ", isWindowFull=" + isWindowFull()
-                + ", hasCheckpointBacklog=" + hasCheckpointBacklog;
+        return "queuedCount=" + writes.size() + ", budgetMicros=" + budgetNanos / 1000 + ", isWindowFull="
+                + isWindowFull() + ", hasCheckpointBacklog=" + hasCheckpointBacklog;
     }
 
     private long estimateDrainNanos() {

@@ -1,10 +1,10 @@
 package wold.load;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.agrona.collections.LongHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wold.runtime.LoopContext;
 
 /**
@@ -118,10 +118,16 @@ public final class LoadControl {
         long lastingDelayNanos = queue.hasBurstCredit() ? Math.min(inputDelayNanos, delayNanos) : delayNanos;
         levels.finishInterval(level.updateLevel(context.loopIndex(), lastingDelayNanos, elapsedNanos), nowNanos);
         informedGateways.clear();
-        if (lastingDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS && getLevel() < AdmissionPolicy.MAX_RANK && nowNanos - nextLogNanos >= 0) {
+        if (lastingDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS
+                && getLevel() < AdmissionPolicy.MAX_RANK
+                && nowNanos - nextLogNanos >= 0) {
             nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
-            LOG.info("Overloaded: lagMillis={}, readDelayMillis={}, queueDelayMillis={}, {}", lagMeter.getMeanNanos() / 1_000_000,
-                    readDelayNanos / 1_000_000, queue.getDelayNanos() / 1_000_000, queue.describeLimits());
+            LOG.info(
+                    "Overloaded: lagMillis={}, readDelayMillis={}, queueDelayMillis={}, {}",
+                    lagMeter.getMeanNanos() / 1_000_000,
+                    readDelayNanos / 1_000_000,
+                    queue.getDelayNanos() / 1_000_000,
+                    queue.describeLimits());
         }
         long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
         boolean isDelayed = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2;

@@ -44,7 +44,8 @@ public final class LogSegments {
     /** Opens every segment as a spare. */
     public LogSegments(StorageContext context) {
         this.disk = context.environment().disk();
-        this.syncedSequenceFile = new SyncedSequenceFile(disk, context.settings().logBlockBytes());
+        this.syncedSequenceFile =
+                new SyncedSequenceFile(disk, context.settings().logBlockBytes());
         this.settings = context.settings();
         this.cipher = context.getCipher();
         this.zeros = context.environment()

@@ -53,7 +53,13 @@ public final class SyncedSequenceFile {
             if (file == null) {
                 file = disk.openFile(NAME);
             }
-            file.writeUncached(block.clear().put(0, Envelope.appendChecksum(Envelope.begin(VERSION).writeLong(sequence))), 0);
+            file.writeUncached(
+                    block.clear()
+                            .put(
+                                    0,
+                                    Envelope.appendChecksum(
+                                            Envelope.begin(VERSION).writeLong(sequence))),
+                    0);
             file.sync();
         } catch (StorageException e) {
             if (e.getKind() != StorageException.Kind.FULL) {
