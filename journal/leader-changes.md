@@ -54,10 +54,28 @@ One run each on a 32-core machine at 50,000/s, with the wait of 600 ms. The sust
 
 Three attempts to run three events at once, with one node per site, exceeded their limit of 240 s and gave no figures. The cause is unknown.
 
+## Timelines at lower rates
+
+Commit 69df0166, with the `wold` client, 200,000 members and reserved cores of a shared host. **Each row is one run,** with shortened events. One two-core node per site sustained 14,000/s there, and not 20,000/s.
+The sustained rate of four one-core nodes per site was not measured. The audits passed, except that the rolling restart outlasted its shortened load, so its run counts as failed.
+
+| nodes per site, rate | event | result | where the late purchases were |
+| --- | --- | --- | --- |
+| 4, 16,000/s | A leader is killed, and starts after 10 s | **6.14 s of traffic** | 0.06 before its start. 5.9 in the 10 s around the start of its loops, which lagged by up to 186 ms. It led nothing and served no client, yet commits fell to 1,156/s. Outside that period, 6 to 65% of the hot purchases were late |
+| 1, 10,000/s | The leader site is lost for 15 s | 0.39 s; from the third second **99.63%, and 81.7% of the hot ones** | 0.31 arrived within 0.75 s of the fault. The successor's loop was saturated for a second, and its write queue refused about 3,000. That loop then stayed 75 to 93% busy |
+| The same cluster | The leader is killed | 0.046 s; **151 late after its start** | 442 of the 464 were hot. The successor had led before |
+| The same cluster | All nodes are killed | 11.4 s to recover | Commits began after about 8 s. The optimizing compiler then took most of a core for 6 s |
+| 1, 10,000/s | Rolling restart | **About 96% in the worst 5 s, with 4,250 errors** | Three quarters of the errors came within 4 s of a SIGTERM. The successor got all leaders within about a second, and the clients at once afterwards. The restart of b began as soon as a was ready, before the leaders had returned |
+| 1, 20,000/s, on b61a4c5d | The leader is killed | **20.9 s** | The rate was too high: the successor committed about 14,000/s for a minute |
+
+In the first row, the replica peers of the restarted node forward all their messages for its site through it as soon as it answers a ping. One of them leads its shards meanwhile, so most transactions need that path.
+The path was read from the code; no message was traced.
+
 ## Open
 
 - New leaders commit less than the offered rate for 3 s, and lag by over 150 ms in the third. That needs a profile; the resends, collections and checkpoint pacing are candidates.
-- A restarted node answers pings while it replays and compiles, so other sites may forward through it again. That is the untested guess for the 2.4 s above.
+- A restarted node answers pings while it replays and compiles, so other sites forward through it again. Its pongs should decline that until it is ready, and while it drains.
+- A shutdown moves leaders and clients to the successor almost together. A pause between the two is untried, as are the standby replica and an ahead-of-time cache with method profiles.
 - A starved node remains a gateway and a forwarding node, and its checkpoint thread gets [almost no time](slow-leaders.md). With four busy processes on its only core, it also
   slowed the controller that it ran, and shed after 3 s.
 - Saturation, starvation and disks still have separate rules.
