@@ -31,3 +31,6 @@ two requests from two forked processes of the C++ SDK that make equal calls a se
 
 **Bound.** The table setting `InvocationIdRequired` is the rejected design, as the owner's choice (`TableOptionsTest`). It also covers puts and deletions, whose retries can overwrite a later write,
 and transactions without a token. It does not help in the second case, which has an id.
+
+**The curl program.** On an overloaded host, `clients/libcurl_sdk_applies_twice` applied 11 of 960 updates twice on a82a6c9, after a node behind HAProxy was killed. It had passed before.
+Against a mock server, `curl --aws-sigv4` signed its own resend again and kept `attempt=1`, so a resend in a later second is this case. The 11 requests themselves were not captured.
