@@ -52,7 +52,7 @@ One run each on a 32-core machine at 50,000/s, with the wait of 600 ms. The sust
 | The leader site is lost for 15 s | 2.1 | 1.9 in the first 4 s, in which commits stayed below the offered rate. No leader went to the third site |
 | Four busy processes, for 20 s | 7.4 | Not comparable: the host withheld 679 CPU seconds, and 91% were on time before the fault. No leader returned |
 
-Three attempts to run three events at once, with one node per site, exceeded their limit of 240 s and gave no figures. The cause is unknown.
+Three attempts to run three events at once, with one node per site, exceeded their limit of 240 s and gave no figures. The cause was [a JVM warning](slow-leaders.md#parallel-runs).
 
 ## Timelines at lower rates
 

@@ -81,3 +81,30 @@ Three alternating runs at 25,000/s, with a ramp of 14 s and a fault of 25 s. The
 
 The leaders left in five of the six runs with a slow disk, and most late purchases came after that. Which rule moved them was not recorded. Three of the new build's nine runs had hundreds or thousands of late purchases
 before the fault, and none of f33c1e6's. That build has the other changes of 0.4.0 too, and its capacity was not measured, so the rate may have been well above 70% of it.
+
+## At a rate below the capacity
+
+All figures here are single runs. Without a fault, one node per site sustained 14,000/s on the shared machine, and had only 94% on time at 20,000/s. So the runs above were probably at or over the capacity.
+An idle machine sustained 18,000/s with the `wold` client, the only rate that gave a result there; the `stock` client reached that rate only after a backlog. Four nodes per site had 99.83% at 56,000/s.
+The rates of 16,000, 12,000 and 38,000/s are therefore estimates of 70%, and the first has no measured upper bound.
+
+At those rates, slow disks and packet loss [meet their targets](../docs/failover.md), with no further change aimed at them. Behind a slow disk, nearly every late purchase is hot, and the median rises from 71 to 122 ms.
+The 44 errors of stock clients beside partition readers were not traced.
+
+**Starvation misses its target.** Four busy processes cost 3.4 and 4.8 s of traffic on the idle machine, where leaders returned during the fault. Those runs recorded no metrics.
+The likely cause is that the controller compares the node's CPU share with its substitute's, which varies. Two runs on the shared machine recorded them:
+
+| rate | traffic late | where the purchases waited |
+| --- | --- | --- |
+| 14,000/s | 0.69 s | The leaders left after 1.5 s, since that needs 0.4 s of saturation, a heartbeat and a change of the map. Four fifths of the late purchases fell in the first 2 s |
+| 12,000/s | 2.6 s | The leaders left within 2 s. With 0.3 cores, the node then lagged by over 110 ms as a follower and gateway, and refused its own clients until the sixth second |
+
+**A second attempt at one eligibility is not in this release.** A starved leader hands over by itself, and a slow disk moves nothing. In one run at 12,000/s, the leaders left after about 0.8 s and the onset cost 0.18 s.
+But 57 leaders returned after 25 s, for a total of 0.55 s. With a stricter rule none returned, in a run whose machine was too busy to give a figure: 86% were on time before the fault, and 12.7 s were late.
+
+A leader site with 20% loss cost 2.8 s at 12,000/s. It was suspected after 0.6 to 0.8 s. The new leader then refused writes for 2 s with a full queue, and a fifth of the hot purchases stayed late.
+
+## Parallel runs
+
+Clusters in separate PID namespaces share `/tmp`, so their JVMs collided on a statistics file and printed a warning to stdout. The launcher took that text for JVM options, the node did not start, and the cluster's founding waited for it.
+The launcher now sends the JVM's warnings to stderr.
