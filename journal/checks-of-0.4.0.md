@@ -152,3 +152,8 @@ These later changes have no independent review:
 - `LargeItemTest.chargesAndBoundsLargeWritesInTheAdmissionQueue` disables the burst allowance in its setup.
 - `ClusterMapTest.rejectsDamagedEncoding` flips every byte, and accepts an identical map as well as a rejection.
 - `StatusPageTest` accepts either remaining node as the leader. It had failed once with no leader on a0 after c0's kill; why they moved is unknown.
+
+## Open findings
+
+- From reading only, and also in 0.3.0: `RecoveredDisk.recover` writes a frame and the synced sequence before the replicas store `INCOMPLETE`. A crash in between would forget that the log was rolled back, and leave them only `UNPROVEN`.
+- The mutation `STREAM_ROWS_IN_SNAPSHOT` survives its test.
