@@ -71,6 +71,9 @@ The sustained rate of four one-core nodes per site was not measured. The audits 
 In the first row, the replica peers of the restarted node forward all their messages for its site through it as soon as it answers a ping. One of them leads its shards meanwhile, so most transactions need that path.
 The path was read from the code; no message was traced.
 
+Commit a4147a31, which is not on the main line, avoids such a node as a hop. Its one run was worse, at **8.28 s of traffic, so no gain is shown.** Under 0.04 s was late in the first 32 s, which include the start of the node's loops.
+From then on, other nodes' loops lagged for 10 s while they used little CPU. The cause of that is not established.
+
 ## Open
 
 - New leaders commit less than the offered rate for 3 s, and lag by over 150 ms in the third. That needs a profile; the resends, collections and checkpoint pacing are candidates.
