@@ -157,3 +157,6 @@ These later changes have no independent review:
 
 - From reading only, and also in 0.3.0: `RecoveredDisk.recover` writes a frame and the synced sequence before the replicas store `INCOMPLETE`. A crash in between would forget that the log was rolled back, and leave them only `UNPROVEN`.
 - The mutation `STREAM_ROWS_IN_SNAPSHOT` survives its test.
+- On a82a6c9, 121 of the 126 reproduction scripts passed. Two failures are new: [the curl program's resend](bugs/l35-resend-without-id.md), and `replication/joint_move_two_empty_disks`, which ended with "a0 and c1 confirmed no write" on an overloaded host. That one is not diagnosed.
+- On separate machines, one run of the 23-minute fault schedule at 150,000/s had **98.96% on time** (target 99.93%), at 164 µs. Its audit passed. With 48 server cores on hosts that withheld much CPU, goodput was **93,000/s**.
+- Power loss of all 12 servers and of single ones lost nothing on 78af29d. It was not repeated after c4223b0.
