@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.runtime.DiskTrust;
@@ -43,6 +44,7 @@ public final class NodeStorage implements AutoCloseable {
     private final AtomicBoolean isCreatingSpare = new AtomicBoolean();
     private final AtomicBoolean isDeletingSpare = new AtomicBoolean();
     private final AtomicBoolean isFillingReserve = new AtomicBoolean();
+    private final AtomicInteger startedLoopCount = new AtomicInteger();
     private long nextPollNanos;
 
     private NodeStorage(
@@ -120,6 +122,20 @@ public final class NodeStorage implements AutoCloseable {
 
     public DiskTrust getDiskTrust() {
         return disk.trust();
+    }
+
+    /**
+     * Each loop calls it once its replicas have written {@link #getDiskTrust} to the log. Until those records are durable,
+     * a restart reports {@link DiskTrust#ROLLED_BACK} again.
+     */
+    public void recordReplicasStarted(int loopIndex) {
+        if (disk.trust() != DiskTrust.ROLLED_BACK) {
+            return;
+        }
+        loops.get(loopIndex).flush();
+        if (startedLoopCount.incrementAndGet() == loops.size()) {
+            disk.log().clearRollback();
+        }
     }
 
     /** Starts the sync of the loop's open batch without a pause. {@code onSynced} runs after its listener. */

@@ -82,6 +82,34 @@ class DiskFaultTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsARollbackUntilTheReplicasOfEveryLoopHaveStoredIt(boolean isRebooted) throws IOException {
+        try (StorageTestNode node = new StorageTestNode(root, StorageTestNode.SETTINGS, "cluster", 2, 1)) {
+            node.commitRecords("first", "damaged-frame");
+        }
+        flipBit("damaged-frame", 0);
+
+        List<DiskTrust> trusts = new ArrayList<>();
+        for (int startedLoopCount : new int[] {0, 1, 2, 0}) {
+            if (isRebooted) {
+                Files.delete(root.resolve("marker"));
+            }
+            try (StorageTestNode node =
+                    new StorageTestNode(root, StorageTestNode.SETTINGS, "cluster", 2, 100 + trusts.size())) {
+                trusts.add(node.storage.getDiskTrust());
+                for (int loopIndex = 0; loopIndex < startedLoopCount; loopIndex++) {
+                    node.storage.recordReplicasStarted(loopIndex);
+                }
+                node.commitRecords("later");
+            }
+        }
+
+        assertThat(trusts)
+                .containsExactly(
+                        DiskTrust.ROLLED_BACK, DiskTrust.ROLLED_BACK, DiskTrust.ROLLED_BACK, DiskTrust.BY_IDENTITY);
+    }
+
     @Test
     void trustsDiskWhoseMarkerIsOfAStartOnAnEmptyDirectory() throws IOException {
         runNode(node -> node.commitRecords("first"));
@@ -574,6 +602,10 @@ class DiskFaultTest {
     private void runNode(Consumer<StorageTestNode> action) {
         try (StorageTestNode node = new StorageTestNode(root, ++startCount)) {
             diskIdentity = node.getDiskIdentity();
+            if (node.storage.getDiskTrust() == DiskTrust.ROLLED_BACK) {
+                node.storage.recordReplicasStarted(0);
+                node.runSteps(100);
+            }
             action.accept(node);
         }
     }

@@ -131,6 +131,9 @@ public record RecoveredDisk(
             FrameWriter.Tail tail = new FrameWriter.Tail(
                     recoveredLog.chain().getLast().file(), recoveredLog.endOffset(), last.sequence());
             FrameWriter frameWriter = new FrameWriter(context, segments, tail, lineage, diskIdentity);
+            if (isRolledBack) {
+                frameWriter.recordRollback();
+            }
             // This frame makes the identity durable before the marker names it, and overwrites a torn tail.
             long lastSequence = frameWriter.writeFrame(List.of(), installCount).sequence();
             WriteAheadLog log = new WriteAheadLog(context, frameWriter, lastSequence, installCount);

@@ -50,6 +50,15 @@ public final class FrameWriter {
         return diskIdentity;
     }
 
+    /** Call it before the first frame, which overwrites the evidence that the log has lost frames. */
+    public void recordRollback() {
+        segments.syncedSequenceFile.recordRollback();
+    }
+
+    void clearRollback() {
+        segments.syncedSequenceFile.clearRollback(lastSequence);
+    }
+
     /** Returns once the frame is durable and covered by the marker. Can be repeated after a full disk. */
     public FrameHeader writeFrame(List<ByteWriter> batches, long installCount) {
         int plaintextBytes = 0;

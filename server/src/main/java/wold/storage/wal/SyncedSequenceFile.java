@@ -23,6 +23,7 @@ public final class SyncedSequenceFile {
     private final ByteBuffer block;
 
     private Disk.@Nullable File file;
+    private boolean isRollbackPending;
 
     SyncedSequenceFile(Disk disk, int blockBytes) {
         this.disk = disk;
@@ -47,8 +48,22 @@ public final class SyncedSequenceFile {
         }
     }
 
+    /** Makes every start find the log incomplete until {@link #clearRollback}, however many frames follow. */
+    void recordRollback() {
+        writeSequence(Long.MAX_VALUE);
+        isRollbackPending = true;
+    }
+
+    void clearRollback(long sequence) {
+        isRollbackPending = false;
+        writeSequence(sequence);
+    }
+
     /** A full disk leaves the previous sequence. */
     void writeSequence(long sequence) {
+        if (isRollbackPending) {
+            return;
+        }
         try {
             if (file == null) {
                 file = disk.openFile(NAME);

@@ -85,6 +85,11 @@ public final class WriteAheadLog {
         appendBatch(new ByteWriter(0), onSynced);
     }
 
+    /** Ends {@link FrameWriter#recordRollback} once all earlier batches are durable. */
+    public void clearRollback() {
+        requestSync(_ -> frameWriter.clearRollback());
+    }
+
     /** Makes the log prove that the store has synced {@code newInstallCount} installs. */
     public void recordInstalls(long newInstallCount, Runnable onSynced) {
         synchronized (this) {
