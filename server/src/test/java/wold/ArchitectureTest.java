@@ -132,6 +132,7 @@ class ArchitectureTest {
                 "wold.transaction",
                 List.of(
                         ROOT,
+                        "split",
                         "stream",
                         "backup",
                         "read",

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import wold.item.ShardRanges;
 import wold.metadata.ControlContext;
 import wold.metadata.MapStatus;
 import wold.transaction.protocol.Result;
@@ -16,7 +18,7 @@ final class ShardBroadcast {
     private final ControlContext context;
     private final BiConsumer<Integer, Consumer<Result>> request;
     private final Consumer<MapStatus> callback;
-    private final int[] shards;
+    private int[] shards;
     private long lastProgressNanos;
     private int nextIndex;
     private int committedCount;
@@ -37,6 +39,18 @@ final class ShardBroadcast {
         }
     }
 
+    /** A parent answers only a sender that knows its new range, and so its child. */
+    private void addNewShards() {
+        ShardRanges ranges = context.getTopology().getRanges();
+        int newCount = ranges.getDataShardCount() - shards.length;
+        if (newCount > 0) {
+            shards = IntStream.concat(IntStream.of(shards), ranges.streamDataShards())
+                    .distinct()
+                    .toArray();
+            IntStream.range(0, newCount).forEach(_ -> sendToNextShard());
+        }
+    }
+
     private void sendToNextShard() {
         if (nextIndex < shards.length) {
             sendRequest(shards[nextIndex++]);
@@ -53,6 +67,7 @@ final class ShardBroadcast {
         }
         if (result instanceof Result.Committed) {
             lastProgressNanos = context.getNanos();
+            addNewShards();
             sendToNextShard();
             if (++committedCount == shards.length) {
                 callback.accept(MapStatus.OK);

@@ -69,7 +69,9 @@ final class StreamTransition {
         var timestamps = new LongSummaryStatistics();
         BiConsumer<Integer, Consumer<Result>> sendRequest =
                 (shard, onResult) -> shards.sendRequest(shard, request, result -> {
-                    if (result instanceof StreamResult.Changed changed) {
+                    if (result instanceof StreamResult.Changed changed
+                            && changed.range()
+                                    .equals(context.getTopology().getRanges().getRange(shard))) {
                         timestamps.accept(changed.changeTimestamp());
                         timestamps.accept(changed.lastTimestamp());
                         onResult.accept(new Result.Committed());

@@ -12,6 +12,18 @@ public record HashRange(long start, long end) {
     /** The range of the metadata group, which owns one table instead. */
     public static final HashRange EMPTY = new HashRange(0, 0);
 
+    /** The keys of all tables and indexes. Internal rows precede them, and stream records follow. */
+    public static final KeyRange ALL_KEYS =
+            new KeyRange(KeyLayout.createHashBound(KeyLayout.FIRST_USER_TABLE_ID, 0), KeyLayout.createHashBound(-1, 0));
+
+    public long getLength() {
+        return end - start;
+    }
+
+    public boolean containsHash(int hash) {
+        return Integer.toUnsignedLong(hash) >= start && Integer.toUnsignedLong(hash) < end;
+    }
+
     /** Returns the keys of a table or index whose hashes are in this range. */
     public KeyRange createKeyRange(int keySpaceId) {
         return new KeyRange(KeyLayout.createHashBound(keySpaceId, start), KeyLayout.createHashBound(keySpaceId, end));

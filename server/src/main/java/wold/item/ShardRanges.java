@@ -1,6 +1,10 @@
 package wold.item;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
@@ -11,7 +15,8 @@ import wold.codec.DecodingException;
  * The range table: the data shard that owns each hash, and the id of the metadata group. Immutable.
  *
  * <p>The ids of all groups are the numbers below {@link #getGroupCount}, in any order of their ranges. A <em>range
- * index</em> counts the data shards in hash order. An <em>ordinal</em> counts them in id order, so a new shard changes none.
+ * index</em> counts the data shards in hash order. An <em>ordinal</em> counts the initial ones in id order. The child of a split gets the next id, and
+ * becomes a data shard with the next ordinal once its range is published.
  */
 public final class ShardRanges {
     /** Each id must fit a message address, and its successor a storage key's prefix. */
@@ -26,6 +31,10 @@ public final class ShardRanges {
     private final int[] shardByRangeIndex;
     private final int[] rangeIndexByShard;
     private final int metadataShard;
+    private final int[] shardByOrdinal;
+
+    /** In the order of their children, which have the highest ids. */
+    private final List<ShardSplit> splits;
 
     /** The owners of equal parts of the hash space. Only a part that contains a boundary needs a search. */
     private final char[] shardByBucket;
@@ -36,6 +45,10 @@ public final class ShardRanges {
      * @param startHashes the first hash of each of {@code shards}, ascending from 0
      */
     public ShardRanges(long[] startHashes, int[] shards, int metadataShard) {
+        this(startHashes, shards, metadataShard, List.of());
+    }
+
+    public ShardRanges(long[] startHashes, int[] shards, int metadataShard, List<ShardSplit> splits) {
         checkShardCount(shards.length);
         if (startHashes.length != shards.length || startHashes[0] != 0) {
             throw new IllegalArgumentException(
@@ -45,12 +58,23 @@ public final class ShardRanges {
         this.startHashes[shards.length] = HashRange.HASH_COUNT;
         this.metadataShard = metadataShard;
         shardByRangeIndex = shards.clone();
-        rangeIndexByShard = new int[shards.length + 1];
+        shardByOrdinal = Arrays.stream(shards).sorted().toArray();
+        splits.stream()
+                .filter(split -> split.phase() != ShardSplit.Phase.COPYING)
+                .forEach(split -> shardByOrdinal[split.ordinal()] = split.child());
+        this.splits = List.copyOf(splits);
+        rangeIndexByShard = new int
+                [shards.length
+                        + 1
+                        + (int) splits.stream()
+                                .filter(split -> split.phase() == ShardSplit.Phase.COPYING)
+                                .count()];
         Arrays.fill(rangeIndexByShard, -1);
         for (int index = 0; index <= shards.length; index++) {
             int shard = index < shards.length ? shards[index] : metadataShard;
-            if (shard < 0 || shard > shards.length || rangeIndexByShard[shard] >= 0) {
-                throw new IllegalArgumentException("shard=" + shard + " is repeated or not from 0 to " + shards.length);
+            if (shard < 0 || shard >= rangeIndexByShard.length || rangeIndexByShard[shard] >= 0) {
+                throw new IllegalArgumentException(
+                        "shard=" + shard + " is repeated or not from 0 to " + (rangeIndexByShard.length - 1));
             }
             if (index > 0 && this.startHashes[index] <= this.startHashes[index - 1]) {
                 throw new IllegalArgumentException("the range of shard=" + shards[index - 1] + " is empty");
@@ -99,16 +123,53 @@ public final class ShardRanges {
     }
 
     public boolean isDataShard(int shard) {
-        return shard >= 0 && shard < getGroupCount() && shard != metadataShard;
+        return shard >= 0 && shard < getGroupCount() && shard != metadataShard && rangeIndexByShard[shard] >= 0;
     }
 
     /** Returns the ids of the data shards in ascending order. */
     public IntStream streamDataShards() {
-        return IntStream.range(0, getDataShardCount()).map(this::getShardOfOrdinal);
+        return Arrays.stream(shardByOrdinal);
     }
 
     public int getShardOfOrdinal(int ordinal) {
-        return ordinal < metadataShard ? ordinal : ordinal + 1;
+        return shardByOrdinal[ordinal];
+    }
+
+    public List<ShardSplit> getSplits() {
+        return splits;
+    }
+
+    public List<ShardSplit> listUnfinishedSplits() {
+        return splits.stream()
+                .filter(split -> split.phase() != ShardSplit.Phase.FINISHED)
+                .toList();
+    }
+
+    /** Returns the split that creates {@code child}; null for an initial or unknown group. */
+    public @Nullable ShardSplit findSplit(int child) {
+        int index = child - (getGroupCount() - splits.size());
+        return index >= 0 && index < splits.size() ? splits.get(index) : null;
+    }
+
+    /** Adds {@code split}, whose child must have the next id, or replaces an earlier phase of it. */
+    public ShardRanges withSplit(ShardSplit split) {
+        List<ShardSplit> newSplits = new ArrayList<>(splits);
+        if (split.child() == getGroupCount()) {
+            newSplits.add(split);
+        } else {
+            newSplits.replaceAll(other -> other.child() == split.child() ? split : other);
+        }
+
+        Map<Long, Integer> shardByStartHash = new TreeMap<>();
+        streamDataShards().forEach(shard -> shardByStartHash.put(getRange(shard).start(), shard));
+        if (split.phase() != ShardSplit.Phase.COPYING) {
+            shardByStartHash.put(split.splitHash(), split.child());
+        }
+        return new ShardRanges(
+                shardByStartHash.keySet().stream().mapToLong(Long::longValue).toArray(),
+                shardByStartHash.values().stream().mapToInt(Integer::intValue).toArray(),
+                metadataShard,
+                newSplits);
     }
 
     public int getShardOfRangeIndex(int rangeIndex) {
@@ -121,8 +182,11 @@ public final class ShardRanges {
     }
 
     public HashRange getRange(int shard) {
+        if (!isDataShard(shard)) {
+            return HashRange.EMPTY;
+        }
         int index = rangeIndexByShard[shard];
-        return shard == metadataShard ? HashRange.EMPTY : new HashRange(startHashes[index], startHashes[index + 1]);
+        return new HashRange(startHashes[index], startHashes[index + 1]);
     }
 
     /** Returns the shard of a key, or of a range bound, of at least {@link KeyLayout#PREFIX_BYTES} bytes. */
@@ -149,6 +213,8 @@ public final class ShardRanges {
 
     /** Writes the lengths of the ranges and the differences of the ids, which compress well. */
     public void writeTo(ByteWriter writer) {
+        writer.writeVarint(getGroupCount()).writeVarint(splits.size());
+        splits.forEach(split -> split.writeTo(writer));
         writer.writeVarint(getDataShardCount()).writeVarint(metadataShard);
         int previousShard = 0;
         for (int index = 0; index < getDataShardCount(); index++) {
@@ -159,15 +225,19 @@ public final class ShardRanges {
     }
 
     public static ShardRanges readFrom(ByteReader reader) {
+        int groupCount = reader.readVarint();
+        List<ShardSplit> splits = IntStream.range(groupCount - reader.readCount(), groupCount)
+                .mapToObj(child -> ShardSplit.readFrom(reader, child))
+                .toList();
         int[] shards = new int[reader.readCount()];
         long[] startHashes = new long[shards.length];
         int metadataShard = reader.readVarint();
         for (int index = 0; index < shards.length; index++) {
             startHashes[index] = (index == 0 ? 0 : startHashes[index - 1]) + reader.readVarlong();
-            shards[index] = ((index == 0 ? 0 : shards[index - 1]) + reader.readVarint()) % (shards.length + 1);
+            shards[index] = ((index == 0 ? 0 : shards[index - 1]) + reader.readVarint()) % Math.max(1, groupCount);
         }
         try {
-            return new ShardRanges(startHashes, shards, metadataShard);
+            return new ShardRanges(startHashes, shards, metadataShard, splits);
         } catch (IllegalArgumentException exception) {
             throw new DecodingException("invalid range table: " + exception.getMessage());
         }
@@ -177,7 +247,8 @@ public final class ShardRanges {
     public boolean equals(@Nullable Object other) {
         return other instanceof ShardRanges ranges
                 && Arrays.equals(startHashes, ranges.startHashes)
-                && Arrays.equals(shardByRangeIndex, ranges.shardByRangeIndex);
+                && Arrays.equals(shardByRangeIndex, ranges.shardByRangeIndex)
+                && splits.equals(ranges.splits);
     }
 
     @Override

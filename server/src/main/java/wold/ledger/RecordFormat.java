@@ -94,7 +94,7 @@ final class RecordFormat {
         return bytes;
     }
 
-    private static LedgerEntry readEntry(LongUnaryOperator words, long offset) {
+    static LedgerEntry readEntry(LongUnaryOperator words, long offset) {
         long descriptor = words.applyAsLong(getDescriptorOffset(offset));
         byte[] padded =
                 copyWords(words, offset + getHeaderWordCount(descriptor), offset + getRecordWordCount(descriptor));

@@ -15,6 +15,7 @@ public final class MapCache {
     private volatile ClusterMap map;
     private volatile boolean isBootstrapMapConfirmed;
     private volatile boolean mayHaveUnfencedKey;
+    private volatile int firstNewGroup = Integer.MAX_VALUE;
     private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
@@ -68,8 +69,14 @@ public final class MapCache {
     }
 
     /** Records that the map has been read from the metadata group. */
-    void recordRefresh() {
+    synchronized void recordRefresh() {
         mayHaveUnfencedKey = false;
+        firstNewGroup = Math.min(firstNewGroup, map.topology().getGroupCount());
+    }
+
+    /** Returns the id from which all groups were created after this process started, or {@code Integer.MAX_VALUE} before a refresh. */
+    public int getFirstNewGroup() {
+        return firstNewGroup;
     }
 
     public void retrySave() {

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import wold.item.HashRange;
+import wold.item.ShardSplit;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
@@ -55,6 +57,11 @@ public sealed interface MapCommand {
     record InitializeSettings(ClusterSettings settings) implements MapCommand {}
 
     record UpdateSettings(ClusterSettings settings) implements MapCommand {}
+
+    /** An automatic split has the {@code measuredRange} to which the shard's size and load refer. */
+    record StartSplit(int shard, @Nullable HashRange measuredRange) implements MapCommand {}
+
+    record AdvanceSplit(int child, ShardSplit.Phase phase, long timestamp) implements MapCommand {}
 
     record AddNode(Member member) implements MapCommand {}
 

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.ConflictMode;
+import wold.item.HashRange;
+import wold.item.ShardSplit;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
@@ -34,6 +36,8 @@ final class MapCommandCodec {
         ADD_NODE,
         REMOVE_NODE,
         UPDATE_SITE,
+        START_SPLIT,
+        ADVANCE_SPLIT,
         REPORT_VERSIONS,
         FINALIZE_UPGRADE,
         INITIALIZE_SETTINGS,
@@ -170,6 +174,18 @@ final class MapCommandCodec {
                 writeString(writer, remove.name());
                 writeNullable(writer, remove.member(), ClusterMapCodec::writeMember);
             }
+            case MapCommand.StartSplit start -> {
+                writeEnum(writer, CommandType.START_SPLIT);
+                writeNullable(
+                        writer.writeVarint(start.shard()),
+                        start.measuredRange(),
+                        (target, range) -> range.writeTo(target));
+            }
+            case MapCommand.AdvanceSplit advance -> {
+                writeEnum(writer, CommandType.ADVANCE_SPLIT);
+                writeEnum(writer.writeVarint(advance.child()), advance.phase());
+                writer.writeLong(advance.timestamp());
+            }
             case MapCommand.UpdateSite update -> {
                 writeEnum(writer, CommandType.UPDATE_SITE);
                 writeString(writer, update.name());
@@ -209,6 +225,11 @@ final class MapCommandCodec {
             case ADD_NODE -> new MapCommand.AddNode(ClusterMapCodec.readMember(reader));
             case REMOVE_NODE ->
                 new MapCommand.RemoveNode(readString(reader), readNullable(reader, ClusterMapCodec::readMember));
+            case START_SPLIT ->
+                new MapCommand.StartSplit(reader.readVarint(), readNullable(reader, HashRange::readFrom));
+            case ADVANCE_SPLIT ->
+                new MapCommand.AdvanceSplit(
+                        reader.readVarint(), reader.readEnum(ShardSplit.Phase.values()), reader.readLong());
             case UPDATE_SITE ->
                 new MapCommand.UpdateSite(
                         readString(reader),

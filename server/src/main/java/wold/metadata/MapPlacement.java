@@ -1,5 +1,6 @@
 package wold.metadata;
 
+import wold.item.ShardSplit;
 import wold.raft.ShardPlacement;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
@@ -14,7 +15,23 @@ public final class MapPlacement implements ShardPlacement {
 
     @Override
     public int[] getInitialVoters(int shard) {
-        return cache.getBootstrapMap().topology().getReplicas(shard);
+        ShardSplit split = cache.getMap().topology().getRanges().findSplit(shard);
+        return split == null
+                ? cache.getBootstrapMap().topology().getReplicas(shard)
+                : split.initialVoters().stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    @Override
+    public int getFirstNewGroup() {
+        return cache.getFirstNewGroup();
+    }
+
+    @Override
+    public boolean isCopy(int shard) {
+        ShardSplit split = cache.getFirstNewGroup() == Integer.MAX_VALUE
+                ? null
+                : cache.getMap().topology().getRanges().findSplit(shard);
+        return split != null && split.phase() == ShardSplit.Phase.COPYING;
     }
 
     @Override

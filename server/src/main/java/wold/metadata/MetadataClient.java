@@ -39,7 +39,10 @@ public final class MetadataClient {
     private final Database database;
     private final CoalescingQueue readQueue = new CoalescingQueue(this::startRead);
 
-    public MetadataClient(ControlContext context, Database database) {
+    private final Runnable onRefreshed;
+
+    public MetadataClient(ControlContext context, Database database, Runnable onRefreshed) {
+        this.onRefreshed = onRefreshed;
         this.context = context;
         this.database = database;
     }
@@ -47,6 +50,25 @@ public final class MetadataClient {
     /** Brings the cache up to date with a read that starts after this call. */
     public void refreshMap(Consumer<MapStatus> callback) {
         readQueue.requestRun(callback);
+    }
+
+    /** Repeats a command without effect until the cache has been current once. Its reply has only the changed sections. */
+    public void confirmMap() {
+        context.scheduleWithJitter(
+                MAX_RETRY_DELAY_NANOS
+                        + context.settings()
+                                .getMapIntervalNanos(
+                                        context.getTopology().getNodes().size()),
+                () -> {
+                    if (context.cache().getFirstNewGroup() == Integer.MAX_VALUE) {
+                        sendCommand(null, new MapCommand.RecordCall(), result -> {
+                            if (result.status() == MapStatus.OK) {
+                                context.cache().recordRefresh();
+                            }
+                            confirmMap();
+                        });
+                    }
+                });
     }
 
     /** Returns the write that replaces the stored map, whatever its version. */
@@ -102,6 +124,7 @@ public final class MetadataClient {
                     context.cache().confirmBootstrapMap();
                 }
                 context.cache().recordRefresh();
+                onRefreshed.run();
             }
             callback.accept(status);
         });

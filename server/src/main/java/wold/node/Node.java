@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -25,6 +24,7 @@ import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
 import wold.raft.recovery.RollbackDetector;
 import wold.runtime.Disk;
+import wold.runtime.GrowingLongArray;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.storage.KeyRotation;
@@ -47,7 +47,7 @@ public final class Node implements AutoCloseable {
     private final MapCache cache;
     private final Clock clock;
     private final long startNanos;
-    private final AtomicIntegerArray leaderIdByShard;
+    private final GrowingLongArray leaderIdByShard = new GrowingLongArray();
     private final List<NodeLoop> loops = new ArrayList<>();
 
     /** Opens the storage, which blocks. No loop may run a task before its {@link NodeLoop#start}. */
@@ -67,9 +67,9 @@ public final class Node implements AutoCloseable {
                 .allMatch(shard -> environment.witness().getPosition(shard).index() == 0)) {
             cache.confirmBootstrapMap();
         }
-        leaderIdByShard = new AtomicIntegerArray(getRanges().getGroupCount());
+
         var memory = new RequestMemory(settings.transaction().maxRequestBytes());
-        var watermarks = new Watermarks(getRanges().getGroupCount());
+        var watermarks = new Watermarks();
         LoopContext firstLoop = environment.loops().getFirst();
         clock = firstLoop.clock();
         startNanos = clock.getNanos();
@@ -125,7 +125,8 @@ public final class Node implements AutoCloseable {
     public boolean hasLeaders() {
         return getRanges()
                 .streamDataShards()
-                .anyMatch(shard -> leaderIdByShard.get(shard) == identity.self().id());
+                .anyMatch(shard ->
+                        leaderIdByShard.getValue(shard) == identity.self().id());
     }
 
     /** Visits each loop in turn. Any thread may call it; {@code callback} runs on the last loop. */

@@ -110,10 +110,11 @@ public record NodeStatus(
                 .toList();
     }
 
-    /** Returns false for a replica that is moving in or is a leftover: no request depends on either. */
+    /** Returns false for a replica that is moving in, is a leftover or has no range yet: no request depends on it. */
     private boolean isSettled(int shard) {
         Topology topology = map.topology();
-        return topology.isCandidate(shard, self.id())
+        return (topology.getRanges().isDataShard(shard) || shard == topology.getMetadataShard())
+                && topology.isCandidate(shard, self.id())
                 && topology.getMoves().stream()
                         .noneMatch(move -> move.shard() == shard && topology.getTargetId(move) == self.id());
     }

@@ -44,6 +44,7 @@ import wold.runtime.PeerStatus;
 import wold.runtime.ResourceMeter;
 import wold.time.TimerWheel;
 import wold.transaction.client.Database;
+import wold.transaction.split.SplitMap;
 
 /**
  * The control plane of one loop. Every loop has a catalog, reports its finished moves and expires items. The control
@@ -97,10 +98,15 @@ public final class PlacementHost implements MessageHandler, Membership {
         context = new ControlContext(self, loop, collaborators.outbox(), cache, new TimerWheel(loop.clock()), settings);
         Database database = collaborators.database();
         ExpressionCompiler compiler = new ExpressionCompiler();
-        metadata = new MetadataClient(context, database);
+        metadata = new MetadataClient(context, database, this::applyRanges);
         mapWriter = new MapWriter(context, database, compiler, metadata);
         commandServer = new MapCommandServer(
-                context, mapWriter, new MapCommandExecutor(context, database::getClusterMillis)::executeCommand);
+                context,
+                mapWriter,
+                new MapCommandExecutor(
+                                context,
+                                database::getClusterMillis,
+                                nodeId -> liveness != null && liveness.isLive(nodeId))::executeCommand);
         transitions = new TableTransitions(context, database, metadata);
         siteClocks = new SiteClocks(context, collaborators.peers());
         catalog = new MapCatalog(context, database, metadata, transitions, siteClocks, null);
@@ -126,6 +132,9 @@ public final class PlacementHost implements MessageHandler, Membership {
                     .toArray();
             gossip = new MapGossip(context, seedIds);
             join = new JoinProtocol(context, metadata, seedIds);
+            if (!self.gatewayOnly()) {
+                metadata.confirmMap();
+            }
             reporter.startHeartbeats(collector, health, collaborators.isDiskFull());
             context.schedulePeriodic(settings.controlIntervalNanos(), this::runController);
             context.schedulePeriodic(2 * settings.heartbeatIntervalNanos(), () -> {
@@ -137,6 +146,10 @@ public final class PlacementHost implements MessageHandler, Membership {
 
     public MapCommandServer getCommandServer() {
         return commandServer;
+    }
+
+    public SplitMap getSplitMap() {
+        return new SplitCommands(context, metadata);
     }
 
     public Catalog getCatalog() {
@@ -167,6 +180,13 @@ public final class PlacementHost implements MessageHandler, Membership {
     @Override
     public void sendCommand(@Nullable Requester requester, MapCommand command, Consumer<MapStatus> callback) {
         metadata.sendCommand(requester, command, result -> callback.accept(result.status()));
+    }
+
+    /** The caller of a refresh must see the splits of the map that it has read. */
+    private void applyRanges() {
+        if (!collaborators.router().getRanges().equals(context.getTopology().getRanges())) {
+            collaborators.router().setTopology(context.getTopology());
+        }
     }
 
     /** Reads the current map, and routes by it without waiting for gossip. */

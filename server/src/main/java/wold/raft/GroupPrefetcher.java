@@ -12,7 +12,7 @@ public final class GroupPrefetcher {
     /** The batch is small enough that its first group is still in the cache when the last is visited. */
     private static final int CAPACITY = 128;
 
-    private final @Nullable RaftGroup[] groupsByShard;
+    private @Nullable RaftGroup[] groupsByShard;
     private final int[] shards = new int[CAPACITY];
     /** The shards whose logs will grow. */
     private final int[] appendShards = new int[CAPACITY];
@@ -29,6 +29,10 @@ public final class GroupPrefetcher {
 
     GroupPrefetcher(@Nullable RaftGroup[] groupsByShard) {
         this.groupsByShard = groupsByShard;
+    }
+
+    void setGroups(@Nullable RaftGroup[] newGroupsByShard) {
+        groupsByShard = newGroupsByShard;
     }
 
     /** Accepts any shard that is not negative. */

@@ -39,11 +39,22 @@ public final class Lifecycle {
 
     /** Runs after the WAL has been replayed. */
     void start() {
-        HardState hardState = group.storage.getHardState();
         group.storage.discardReplayedParts();
         group.restoreTerm();
         recordEvidence(new DiskEvidence.ProcessStart(loop.diskTrust));
+        if (group.shard < loop.knownGroupCount) {
+            loadReplica();
+        }
+    }
+
+    /** Needs the group's initial configuration. */
+    void loadReplica() {
+        HardState hardState = group.storage.getHardState();
         if (!hardState.isRemoved()) {
+            if (hardState.isIncomplete()) {
+                // The first record has the initial configuration, for a replay that precedes the group's placement.
+                group.storage.writeHardState(hardState);
+            }
             loadState(() -> {});
             return;
         }

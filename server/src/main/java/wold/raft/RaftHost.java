@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
-import wold.codec.DecodingException;
 import wold.raft.log.CommitWitness;
 import wold.raft.log.RaftLog;
 import wold.raft.recovery.ResetOrder;
@@ -40,7 +39,8 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     private static final long MAX_MEAN_LAG_NANOS = 4_000_000;
 
     private final RaftLoop loop;
-    private final @Nullable RaftGroup[] groupsByShard;
+    private final NewGroupBound newGroups;
+
     /** Includes removed groups, which keep their hard state. */
     private final List<RaftGroup> groups = new ArrayList<>();
 
@@ -79,7 +79,8 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
                 stateMachines,
                 groupCount,
                 settings);
-        this.groupsByShard = loop.groupsByShard;
+
+        this.newGroups = new NewGroupBound(loop);
         this.maintenanceRotation = new GroupRotation(
                 groups,
                 RETRIES_PER_MAINTENANCE * settings.retryNanos(),
@@ -96,13 +97,34 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     public void start(DiskTrust diskTrust) {
         loop.diskTrust = diskTrust;
         loop.storage.start(this);
-        for (int shard = loop.context.loopIndex(); shard < groupsByShard.length; shard += loop.context.loopCount()) {
+        for (int shard = loop.context.loopIndex(); shard < loop.knownGroupCount; shard += loop.context.loopCount()) {
             if (loop.getInitialConfiguration(shard).isVoter(loop.nodeId)) {
                 getOrCreateGroup(shard);
             }
         }
         groups.forEach(group -> group.lifecycle.start());
         tickClockNanos = loop.context.clock().getNanos();
+    }
+
+    /** Starts the replicas of the groups below {@code groupCount} that the placement has just learned of. */
+    public void addGroups(int groupCount) {
+        while (loop.knownGroupCount < groupCount) {
+            int shard = loop.knownGroupCount++;
+            loop.growGroupArray(groupCount);
+            RaftGroup group = findGroup(shard);
+            if (group != null) {
+                group.lifecycle.loadReplica();
+            } else if (shard % loop.context.loopCount() == loop.context.loopIndex()
+                    && loop.getInitialConfiguration(shard).isVoter(loop.nodeId)) {
+                group = getOrCreateGroup(shard);
+                // No earlier process of this node can have voted in the group, so a majority suffices for its first
+                // election.
+                if (newGroups.isNewGroup(shard)) {
+                    group.storage.writeDiskIdentity(loop.storage.getDiskIdentity());
+                }
+                group.lifecycle.loadReplica();
+            }
+        }
     }
 
     /** Drives every timeout. Call it about every 5 ms. */
@@ -117,6 +139,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > maxStallNanos;
         loop.hasBlockedDiskOperation = loop.storage.getStallNanos() > maxStallNanos;
         pollRollback();
+        newGroups.updateBound();
         pollPeers();
         for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {
             loop.tickingGroups.remove().tick();
@@ -174,7 +197,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     /** Does the work of {@link #flush} for the leader of one shard. */
     public void flushShard(int shard) {
-        RaftGroup group = groupsByShard[shard];
+        RaftGroup group = findGroup(shard);
         if (group != null && group.getLeader() != null) {
             group.getLeader().flush();
         }
@@ -194,20 +217,20 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     /** Returns null if this node has no replica of {@code shard}. Allocates. */
     public @Nullable ReplicaStatus getStatus(int shard) {
-        RaftGroup group = groupsByShard[shard];
+        RaftGroup group = findGroup(shard);
         return group == null || group.isRemoved() ? null : ReplicaStatuses.createStatus(group);
     }
 
     public List<ReplicaStatus> listStatuses() {
         return groups.stream()
-                .filter(group -> !group.isRemoved())
+                .filter(group -> !group.isRemoved() && group.shard < loop.knownGroupCount)
                 .map(ReplicaStatuses::createStatus)
                 .toList();
     }
 
     /** Returns the leader that the local replica knows, or {@code PeerStatus.NO_NODE}. Takes constant time. */
     public int getLeaderId(int shard) {
-        RaftGroup group = groupsByShard[shard];
+        RaftGroup group = findGroup(shard);
         return group == null ? PeerStatus.NO_NODE : group.getLeaderId();
     }
 
@@ -242,6 +265,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
      * @param commands the first entries of the new generation
      */
     public ResetResult resetShard(ResetOrder order, Set<Integer> removedIds, List<byte[]> commands) {
+        if (order.shard() >= loop.knownGroupCount) {
+            return ResetResult.PENDING;
+        }
         RaftGroup group = findGroup(order.shard());
         if (group != null) {
             return group.lifecycle.resetReplica(order, removedIds, commands);
@@ -321,6 +347,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             pollRollback();
             return;
         }
+        if (address >= loop.knownGroupCount) {
+            // The sender has a newer cluster map, and repeats the message.
+            return;
+        }
         RaftGroup group = findGroup(address);
         if (type == RaftMessage.RESET_QUERY || type == RaftMessage.RESET_REPLY) {
             if (group == null || !group.isLoading()) {
@@ -341,6 +371,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void replayRecord(int shard, ByteReader body) {
+        if (newGroups.replayRecord(body)) {
+            return;
+        }
         getOrCreateGroup(shard).storage.replayRecord(body, Math.min(MAX_REPLAYED_HEAP_BYTES, getLogShareBytes()));
     }
 
@@ -368,6 +401,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void prepareCheckpoint() {
+        newGroups.prepareCheckpoint();
         for (RaftGroup group : groups) {
             group.lifecycle.prepareCheckpoint(getLogShareBytes() / CHECKPOINT_LOG_DIVISOR);
         }
@@ -395,17 +429,15 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     private @Nullable RaftGroup findGroup(int shard) {
-        if (shard >= groupsByShard.length) {
-            throw new DecodingException("shard=" + shard + " is not below groupCount=" + groupsByShard.length);
-        }
-        return groupsByShard[shard];
+        return shard < loop.groupsByShard.length ? loop.groupsByShard[shard] : null;
     }
 
     private RaftGroup getOrCreateGroup(int shard) {
         RaftGroup group = findGroup(shard);
         if (group == null) {
             group = new RaftGroup(loop, shard);
-            groupsByShard[shard] = group;
+            loop.growGroupArray(shard + 1);
+            loop.groupsByShard[shard] = group;
             groups.add(group);
             loop.groupCount++;
         }

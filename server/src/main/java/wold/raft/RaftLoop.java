@@ -2,6 +2,7 @@ package wold.raft;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -48,7 +49,11 @@ public final class RaftLoop {
     /** Distinguishes this loop's vote requests and WAL batch numbers from those of other loops and earlier processes. */
     public final long nonce;
 
-    public final @Nullable RaftGroup[] groupsByShard;
+    public @Nullable RaftGroup[] groupsByShard;
+
+    /** The placement knows the groups below this id. The log can name later ones if the stored map is outdated. */
+    int knownGroupCount;
+
     public final GroupPrefetcher prefetcher;
     final SpillRing spillRing;
     public final SyncQueue syncQueue = new SyncQueue();
@@ -125,6 +130,7 @@ public final class RaftLoop {
             int groupCount,
             RaftSettings settings) {
         this.groupsByShard = new RaftGroup[groupCount];
+        knownGroupCount = groupCount;
         this.prefetcher = new GroupPrefetcher(groupsByShard);
         this.context = context;
         this.nodeId = context.nodeId();
@@ -138,6 +144,13 @@ public final class RaftLoop {
         this.stateMachines = stateMachines;
         this.settings = settings;
         this.nonce = context.random().nextLong();
+    }
+
+    void growGroupArray(int length) {
+        if (length > groupsByShard.length) {
+            groupsByShard = Arrays.copyOf(groupsByShard, length);
+            prefetcher.setGroups(groupsByShard);
+        }
     }
 
     /** Returns the peer, and keeps it monitored. */
@@ -220,8 +233,9 @@ public final class RaftLoop {
         context.faults().reachFaultPoint(faultPoint);
     }
 
+    /** An unknown group has no voters. Its replica stays LOADING. */
     public Configuration getInitialConfiguration(int shard) {
-        return Configuration.createInitial(placement.getInitialVoters(shard));
+        return Configuration.createInitial(shard < knownGroupCount ? placement.getInitialVoters(shard) : new int[0]);
     }
 
     /** Returns whether the state of the disk requires leaders to move to other nodes. */

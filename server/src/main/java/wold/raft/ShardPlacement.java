@@ -8,8 +8,18 @@ public interface ShardPlacement {
     /** The site of a node that is not known yet. */
     int UNKNOWN_SITE = -1;
 
-    /** Returns the voters of {@code shard} when the cluster was created. The same on every node, and never changes. */
+    /** Returns the voters of {@code shard} when it was created. The same on every node, and never changes. */
     int[] getInitialVoters(int shard);
+
+    /** Returns the id from which all groups were provably created after this process started. */
+    default int getFirstNewGroup() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** Returns whether {@code shard} holds only a copy of another shard's data. */
+    default boolean isCopy(int shard) {
+        return false;
+    }
 
     /** Returns a non-negative number that identifies the node's site, or {@link #UNKNOWN_SITE}. */
     int getSite(int nodeId);

@@ -33,14 +33,14 @@ public final class ShardRouter implements Router {
     private final IntPredicate isSuspected;
     private final IntToLongFunction getRoundTripNanos;
     private final LocalReplicas localReplicas;
-    private final int[] hintByShard;
-    private final int[] siteReplicaByShard;
+    private int[] hintByShard = {};
+    private int[] siteReplicaByShard = {};
 
     /** A node that the local replica considered the leader when it redirected a request or did not answer. */
-    private final int[] refutedIdByShard;
+    private int[] refutedIdByShard = {};
 
-    private final long[] refutedUntilNanosByShard;
-    private final long[] leaderlessUntilNanosByShard;
+    private long[] refutedUntilNanosByShard = {};
+    private long[] leaderlessUntilNanosByShard = {};
     private final IntHashSet ownSiteIds = new IntHashSet();
 
     private final Map<Integer, Long> suspectedSinceNanosByNodeId = new TreeMap<>();
@@ -67,17 +67,21 @@ public final class ShardRouter implements Router {
         this.getRoundTripNanos = getRoundTripNanos;
         this.localReplicas = localReplicas;
         this.topology = topology;
-        int groupCount = topology.getGroupCount();
-        hintByShard = new int[groupCount];
-        siteReplicaByShard = new int[groupCount];
-        refutedIdByShard = new int[groupCount];
-        refutedUntilNanosByShard = new long[groupCount];
-        leaderlessUntilNanosByShard = new long[groupCount];
+
         setTopology(topology);
     }
 
     public void setTopology(Topology newTopology) {
         topology = newTopology;
+        int groupCount = topology.getGroupCount();
+        if (groupCount != hintByShard.length) {
+            hintByShard = Arrays.copyOf(hintByShard, groupCount);
+            siteReplicaByShard = Arrays.copyOf(siteReplicaByShard, groupCount);
+            refutedIdByShard = Arrays.copyOf(refutedIdByShard, groupCount);
+            refutedUntilNanosByShard = Arrays.copyOf(refutedUntilNanosByShard, groupCount);
+            leaderlessUntilNanosByShard = Arrays.copyOf(leaderlessUntilNanosByShard, groupCount);
+        }
+
         ownSiteIds.clear();
         ownSiteIds.add(self.id());
         for (NodeEntry node : topology.getNodes()) {
@@ -158,6 +162,10 @@ public final class ShardRouter implements Router {
 
     @Override
     public int getTarget(int shard) {
+        if (isUnknown(shard)) {
+            return NO_NODE;
+        }
+
         int leaderId = getLocalLeaderId(shard);
         if (leaderId != NO_NODE) {
             return leaderId;
@@ -179,6 +187,10 @@ public final class ShardRouter implements Router {
     /** Without a local replica the answer must expire, because callers send nothing while it is true. */
     @Override
     public boolean isLeaderless(int shard) {
+        if (isUnknown(shard)) {
+            return true;
+        }
+
         int leaderId = localReplicas.getLeaderId(shard);
         if (leaderId != NO_NODE && !isSuspected.test(leaderId)) {
             return false;
@@ -196,7 +208,7 @@ public final class ShardRouter implements Router {
 
     @Override
     public int getSiteReplica(int shard) {
-        int nodeId = siteReplicaByShard[shard];
+        int nodeId = isUnknown(shard) ? NO_NODE : siteReplicaByShard[shard];
         return nodeId == NO_NODE || isSuspected.test(nodeId) ? NO_NODE : nodeId;
     }
 
@@ -237,6 +249,10 @@ public final class ShardRouter implements Router {
 
     @Override
     public void recordLeader(int shard, int nodeId) {
+        if (isUnknown(shard)) {
+            return;
+        }
+
         hintByShard[shard] = nodeId;
         leaderlessUntilNanosByShard[shard] = 0;
         if (refutedIdByShard[shard] == nodeId) {
@@ -246,6 +262,10 @@ public final class ShardRouter implements Router {
 
     @Override
     public void recordRedirect(int shard, int senderId, int leaderId) {
+        if (isUnknown(shard)) {
+            return;
+        }
+
         if (leaderId == NO_NODE) {
             leaderlessUntilNanosByShard[shard] = clock.getNanos() + ELECTION_NANOS;
             recordTimeout(shard, senderId);
@@ -258,7 +278,7 @@ public final class ShardRouter implements Router {
     @Override
     public void recordTimeout(int shard, int nodeId) {
         // Many requests report the same node, and only the first may advance the hint.
-        if (getTarget(shard) != nodeId) {
+        if (isUnknown(shard) || getTarget(shard) != nodeId) {
             return;
         }
         refuteLocalLeader(shard, nodeId);
@@ -266,6 +286,11 @@ public final class ShardRouter implements Router {
         if (nextId != NO_NODE) {
             hintByShard[shard] = nextId;
         }
+    }
+
+    /** A message can name the child of a split before the topology does. */
+    private boolean isUnknown(int shard) {
+        return shard >= hintByShard.length;
     }
 
     private int getLocalLeaderId(int shard) {

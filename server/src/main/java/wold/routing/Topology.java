@@ -18,6 +18,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import wold.item.ShardRanges;
+import wold.item.ShardSplit;
 
 /**
  * The nodes of the cluster and the desired location of every replica and leader. Immutable; callers must not modify the
@@ -325,6 +326,17 @@ public final class Topology {
     /** {@code newRanges} must have the same groups. */
     public Topology withRanges(ShardRanges newRanges) {
         return new Topology(newRanges, siteEntries, nodes, replicasByShard, moves, leaders);
+    }
+
+    /** Adds the child of {@code split}, with its initial voters, or records its progress. */
+    public Topology withSplit(ShardSplit split) {
+        ShardRanges newRanges = ranges.withSplit(split);
+        int[][] newReplicas = Arrays.copyOf(replicasByShard, newRanges.getGroupCount());
+        if (split.child() == replicasByShard.length) {
+            newReplicas[split.child()] =
+                    split.initialVoters().stream().mapToInt(Integer::intValue).toArray();
+        }
+        return new Topology(newRanges, siteEntries, nodes, newReplicas, moves, leaders);
     }
 
     /** Replaces the entry that has the name of {@code site}. */

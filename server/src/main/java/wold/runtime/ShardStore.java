@@ -79,6 +79,11 @@ public interface ShardStore {
     /** Adds a sample of {@code range} to {@code estimate}, which the caller does not use until {@code onEstimated}. */
     void estimateSize(KeyRange range, SizeEstimate estimate, Runnable onEstimated);
 
+    /** Returns about the uncompressed size of all checkpointed versions of the rows in {@code range}. */
+    default long estimateStoredBytes(KeyRange range) {
+        return 0;
+    }
+
     /** Returns false while the node's open snapshots hold too much memory for one of this store. */
     default boolean canOpenSnapshot() {
         return true;

@@ -26,9 +26,13 @@ import wold.transaction.loop.MessageSender;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.SplitBatch;
 import wold.transaction.replica.CommitListener;
 import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.ShardState;
+import wold.transaction.split.SplitChild;
+import wold.transaction.split.SplitHost;
 import wold.transaction.support.RequestMemory;
 import wold.transaction.support.TransactionSettings;
 
@@ -50,11 +54,16 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
     private final MessageSender sender;
     private final Supplier<TransactionSettings> settings;
     private final LeaderRoles roles;
+    private final SplitHost splits;
     private final Replica replica;
     private final ShardState state;
 
     private final Runnable onClosed;
     private @Nullable ShardLeader leader;
+
+    /** Takes the place of {@code leader} until the parent of a split has handed over the range. */
+    private @Nullable SplitChild child;
+
     private long servingStartIndex;
     private CommitWatches.@Nullable PendingWatch firstWatch;
     /** Messages that wait here for an election to end, so that their senders need not poll. */
@@ -77,6 +86,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
             MessageSender sender,
             Supplier<TransactionSettings> settings,
             LeaderRoles roles,
+            SplitHost splits,
             Replica replica,
             ShardStore store,
             @Nullable CommitListener listener,
@@ -93,6 +103,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         this.sender = sender;
         this.settings = settings;
         this.roles = roles;
+        this.splits = splits;
         this.replica = replica;
         this.onClosed = onClosed;
         state = new ShardState(
@@ -146,6 +157,16 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
             roles.handleMessage(leader, senderId, message, arrivalMillis);
             return;
         }
+        if (child != null
+                && message instanceof Message.Call call
+                && call.request() instanceof Request.Import(SplitBatch batch)) {
+            child.handleBatch(
+                    batch,
+                    result -> sender.sendMessage(
+                            senderId, call.loopIndex(), new Message.Reply(call.requestId(), result)));
+            return;
+        }
+
         boolean electing = replica.getLeaderId() == PeerStatus.NO_NODE
                 || replica.getLeaderId() == context.nodeId()
                 || router.isLeaderless(replica.getShard());
@@ -214,14 +235,28 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
 
     @Override
     public void onServingStarted() {
+        if (state.getRange() == null && splits.isChild(replica.getShard())) {
+            child = splits.startChild(replica, state, () -> {
+                onServingStopped();
+                onServingStarted();
+            });
+            return;
+        }
+
         servingStartIndex = replica.getAppliedIndex();
         leader = roles.startServing(replica, state);
         leader.timestamps.scheduleClockEntries();
+        splits.addLeader(replica, leader);
         releaseHeldMessages();
     }
 
     @Override
     public void onServingStopped() {
+        state.setChangeListener(null);
+        if (child != null) {
+            child.stopServing();
+            child = null;
+        }
         if (leader != null) {
             roles.stopServing(leader);
             leader = null;

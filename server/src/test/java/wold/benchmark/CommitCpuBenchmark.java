@@ -179,7 +179,7 @@ final class CommitCpuBenchmark {
                     this,
                     storage,
                     loadControl,
-                    new Watermarks(SHARD_COUNT + 1),
+                    new Watermarks(),
                     new RequestMemory(TransactionSettings.DEFAULT.maxRequestBytes()),
                     new ClusterClock(clock),
                     TransactionSettings.DEFAULT);

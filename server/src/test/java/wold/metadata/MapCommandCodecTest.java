@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import wold.item.ConflictMode;
+import wold.item.HashRange;
+import wold.item.ShardSplit;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
@@ -58,6 +60,8 @@ class MapCommandCodecTest {
                 new MapCommand.UpdateSettings(new ClusterSettings(Map.of("leader_sites", 2))),
                 new MapCommand.AddNode(member),
                 new MapCommand.RemoveNode("a7", member),
+                new MapCommand.StartSplit(3, new HashRange(5, 9)),
+                new MapCommand.AdvanceSplit(7, ShardSplit.Phase.PUBLISHED, 11),
                 new MapCommand.UpdateSite("a", null, 50));
 
         assertThat(commands).<Class<?>>map(Object::getClass).containsOnly(MapCommand.class.getPermittedSubclasses());

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 import wold.metadata.ClusterMap;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
+import wold.simulation.fault.SplitDriver;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.replica.ShardState;
 import wold.transaction.support.TransactionStatistics;
 
 /** Looks into the running nodes, without changing them: to check invariants, to aim faults and to detect the end. */
 public final class ClusterInspector {
+    private static final int MAX_CHILD_COUNT = 256;
     private static final long CHECK_INTERVAL_NANOS = 50 * MILLISECOND;
     private static final List<CommandCodec.Type> CLOCK_TYPES =
             List.of(CommandCodec.Type.ADVANCE_TIMESTAMP, CommandCodec.Type.ADVANCE_CLOCK);
@@ -42,7 +44,7 @@ public final class ClusterInspector {
 
     ClusterInspector(SimulatedCluster cluster) {
         this.cluster = cluster;
-        this.appliedIndexByShard = new long[cluster.settings.shardCount() + 1];
+        this.appliedIndexByShard = new long[cluster.settings.shardCount() + 1 + MAX_CHILD_COUNT];
     }
 
     /** From now on, a replica of this machine may leave recovery only with all entries that have been applied so far. */
@@ -115,7 +117,8 @@ public final class ClusterInspector {
 
     /** Describes a shard that does not serve with all its members, or with {@code applied}, whose members lag. */
     Optional<String> findUnsettledShard(boolean applied) {
-        for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {
+        int groupCount = SplitDriver.findNewestRanges(cluster).getGroupCount();
+        for (int shard = 0; shard < groupCount; shard++) {
             List<Replica> replicas = listReplicas(shard);
             if (findLeader(replicas)
                     .filter(leader -> isSettled(leader.status(), replicas)
@@ -148,6 +151,9 @@ public final class ClusterInspector {
         ClusterMap map = findNewestMap().orElse(null);
         if (map == null || !map.topology().getMoves().isEmpty()) {
             return Optional.of("moves remain");
+        }
+        if (!map.topology().getRanges().listUnfinishedSplits().isEmpty()) {
+            return Optional.of("splits remain: " + map.topology().getRanges().listUnfinishedSplits());
         }
         for (SimulatedMachine machine : cluster.listMachines(ANY_MACHINE)) {
             SimulatedProcess process = machine.getProcess();
@@ -184,7 +190,7 @@ public final class ClusterInspector {
     /** Returns the state of every replica and loop, for the report of a failed seed. */
     String describeCluster() {
         var text = new StringBuilder();
-        for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {
+        for (int shard = 0; shard < SplitDriver.findNewestRanges(cluster).getGroupCount(); shard++) {
             listReplicas(shard)
                     .forEach(replica -> text.append("\n  %s %s".formatted(replica.loop(), replica.status())));
         }

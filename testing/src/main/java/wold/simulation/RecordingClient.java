@@ -272,8 +272,13 @@ public final class RecordingClient {
             case Result.InProgress _, Result.Unknown _ -> Status.UNKNOWN;
             case Result.Absent _ -> Status.ABSENT;
             case Result.Refused _, Result.Duplicate _ -> Status.REFUSED;
-            case Result.Items _, Result.Page _, Result.Versions _, Result.Sizes _, Result.TableSize _, Result.Votes _ ->
-                throw new SimulationFailure("a write was answered with " + result);
+            case Result.Items _,
+                    Result.Page _,
+                    Result.Versions _,
+                    Result.Sizes _,
+                    Result.Imported _,
+                    Result.TableSize _,
+                    Result.Votes _ -> throw new SimulationFailure("a write was answered with " + result);
         };
     }
 
@@ -287,6 +292,7 @@ public final class RecordingClient {
             case CONFLICT -> new RecordedOutcome.Reason(ReasonCode.CONFLICT, ItemState.ABSENT);
             case CONDITION_FAILED ->
                 new RecordedOutcome.Reason(ReasonCode.CONDITION_FAILED, ItemModel.decodeItem(reason.detail()));
+            case WRONG_SHARD -> throw new SimulationFailure("a client got reason=" + reason);
             case INVALID, TABLE_DELETED, THROTTLED -> new RecordedOutcome.Reason(ReasonCode.OTHER, ItemState.ABSENT);
         };
     }

@@ -24,6 +24,7 @@ import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
+import wold.simulation.fault.SplitDriver;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.protocol.Result;
 
@@ -186,7 +187,8 @@ public final class Simulation {
         var allKeys = new KeyRange(
                 KeyLayout.createBound(table.id(), 0, 1),
                 KeyLayout.createBound(table.listKeySpaceIds().getLast(), 1, 1));
-        for (int shard : cluster.ranges.streamDataShards().toArray()) {
+        ShardRanges ranges = SplitDriver.findNewestRanges(cluster);
+        for (int shard : ranges.streamDataShards().toArray()) {
             var rowsByLoop = new LinkedHashMap<SimulatedLoop, List<String>>();
             scans.add(rowsByLoop);
             for (ClusterInspector.Replica replica : inspector.listReplicas(shard)) {
@@ -198,6 +200,8 @@ public final class Simulation {
                         .scan(allKeys, false, Integer.MAX_VALUE, Integer.MAX_VALUE, rows -> {
                             List<Row> tableRows = rows.stream()
                                     .filter(row -> KeyLayout.getTableId(row.key()) == table.id())
+                                    .filter(row ->
+                                            ranges.getSplits().isEmpty() || ranges.getShardOfKey(row.key()) == shard)
                                     .toList();
                             IndexModel.checkEntries(table, tableRows);
                             rowsByLoop.put(

@@ -163,7 +163,8 @@ public record SimulationSettings(
                         shardCount == 6 ? 2 : 1,
                         scheduler.random.nextInt(1, 4),
                         placement.expiryRowsPerSecond(),
-                        scheduler.drawLogUniform(50 * MILLISECOND, SECOND)));
+                        scheduler.drawLogUniform(50 * MILLISECOND, SECOND),
+                        false));
     }
 
     /** The short token window allows for the delay of one hop only. */

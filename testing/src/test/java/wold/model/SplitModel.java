@@ -1,14 +1,14 @@
 package wold.model;
 
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.SplittableRandom;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.util.EnumSet;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A model of one shard split (docs/splits.md). Each shard's log is its committed state, except for the parent's Split,
@@ -47,7 +47,12 @@ public final class SplitModel {
         EXCLUDE_SNAPSHOTS
     }
 
-    private enum Phase { BEGUN, VOTED, COMMITTED, RESOLVED }
+    private enum Phase {
+        BEGUN,
+        VOTED,
+        COMMITTED,
+        RESOLVED
+    }
 
     private static final class Shard {
         final Map<Integer, Integer> items = new TreeMap<>();
@@ -80,7 +85,14 @@ public final class SplitModel {
     }
 
     /** A value of 0 in {@code items} is a deletion. Only the last batch has a {@code fence} and a {@code timestamp}. */
-    private record Batch(int session, int sequence, Map<Integer, Integer> items, Set<Integer> tokens, boolean isLast, int fence, int timestamp) {}
+    private record Batch(
+            int session,
+            int sequence,
+            Map<Integer, Integer> items,
+            Set<Integer> tokens,
+            boolean isLast,
+            int fence,
+            int timestamp) {}
 
     private final Set<Rule> rules;
     private final SplittableRandom random;
@@ -121,10 +133,13 @@ public final class SplitModel {
     /** Takes the number of schedules, and searches with all rules and then without each. */
     public static void main(String[] arguments) {
         int scheduleCount = Integer.parseInt(arguments[0]);
-        System.out.println("all rules: " + findViolation(EnumSet.allOf(Rule.class), scheduleCount).orElse("no violation"));
+        System.out.println("all rules: "
+                + findViolation(EnumSet.allOf(Rule.class), scheduleCount).orElse("no violation"));
         for (Rule rule : Rule.values()) {
-            System.out.println("without " + rule + ": " + findViolation(EnumSet.complementOf(EnumSet.of(rule)), scheduleCount)
-                    .flatMap(text -> text.lines().findFirst()).orElse("no violation"));
+            System.out.println("without " + rule + ": "
+                    + findViolation(EnumSet.complementOf(EnumSet.of(rule)), scheduleCount)
+                            .flatMap(text -> text.lines().findFirst())
+                            .orElse("no violation"));
         }
     }
 
@@ -134,7 +149,8 @@ public final class SplitModel {
             try {
                 model.runSchedule();
             } catch (IllegalStateException violation) {
-                return Optional.of("seed=" + seed + ": " + violation.getMessage() + "\n" + String.join("\n", model.trace));
+                return Optional.of(
+                        "seed=" + seed + ": " + violation.getMessage() + "\n" + String.join("\n", model.trace));
             }
         }
         return Optional.empty();
@@ -170,7 +186,9 @@ public final class SplitModel {
             checkInvariant(shard.fence >= acknowledgedFence, "the owner lacks an acknowledged fence");
             checkInvariant(shard.hasOpenSnapshot || !parent.hasOpenSnapshot, "the owner lacks the open snapshot");
             for (int key = 0; key < ITEM_COUNT; key++) {
-                checkInvariant(isMarked(shard, key) || shard.items.getOrDefault(key, 0).equals(expectedItems.getOrDefault(key, 0)),
+                checkInvariant(
+                        isMarked(shard, key)
+                                || shard.items.getOrDefault(key, 0).equals(expectedItems.getOrDefault(key, 0)),
                         "a read misses a commit");
             }
         }
@@ -179,9 +197,13 @@ public final class SplitModel {
     private void beginAttempt() {
         int token = random.nextInt(TOKEN_COUNT);
         Shard coordinator = isMoving(token) ? drawShard() : parent;
-        if ((!isMoving(token) || ownsRange(coordinator)) && attempts.size() < 3 && !coordinator.ledger.contains(token)
-                && attempts.stream().noneMatch(other -> other.token == token && other.coordinator.equals(coordinator))) {
-            attempts.add(new Attempt(token, random.nextInt(ITEM_COUNT), coordinator, drawShard(), random.nextBoolean()));
+        if ((!isMoving(token) || ownsRange(coordinator))
+                && attempts.size() < 3
+                && !coordinator.ledger.contains(token)
+                && attempts.stream()
+                        .noneMatch(other -> other.token == token && other.coordinator.equals(coordinator))) {
+            attempts.add(
+                    new Attempt(token, random.nextInt(ITEM_COUNT), coordinator, drawShard(), random.nextBoolean()));
             trace.add("begin token=" + token);
         }
     }
@@ -237,7 +259,9 @@ public final class SplitModel {
             shard.ledger.remove(token);
             if (attempts.stream().noneMatch(attempt -> attempt.token == token)) {
                 committedTokens.remove(token);
-            } else if (committedTokens.contains(token) && attempts.stream().anyMatch(attempt -> attempt.token == token && attempt.coordinator.equals(shard))) {
+            } else if (committedTokens.contains(token)
+                    && attempts.stream()
+                            .anyMatch(attempt -> attempt.token == token && attempt.coordinator.equals(shard))) {
                 // A shard's own attempt answers for its token.
                 shard.ledger.add(token);
             }
@@ -291,15 +315,21 @@ public final class SplitModel {
         } else if (isDrained()) {
             trace.add("append Split");
             appendedSplit = Optional.of(createBatch(true));
-            appendedSplit.filter(_ -> !rules.contains(Rule.ACTIVATE_AFTER_COMMIT)).ifPresent(network::add);
+            appendedSplit
+                    .filter(_ -> !rules.contains(Rule.ACTIVATE_AFTER_COMMIT))
+                    .ifPresent(network::add);
         }
     }
 
     private boolean isDrained() {
         return !(rules.contains(Rule.EXCLUDE_SNAPSHOTS) && parent.hasOpenSnapshot)
-                && attempts.stream().noneMatch(attempt ->
-                        (rules.contains(Rule.DRAIN_VOTES) && attempt.participant.equals(parent) && attempt.holdsMark())
-                        || (rules.contains(Rule.DRAIN_ATTEMPTS) && isMovingAttempt(attempt) && attempt.phase.compareTo(Phase.COMMITTED) < 0));
+                && attempts.stream()
+                        .noneMatch(attempt -> (rules.contains(Rule.DRAIN_VOTES)
+                                        && attempt.participant.equals(parent)
+                                        && attempt.holdsMark())
+                                || (rules.contains(Rule.DRAIN_ATTEMPTS)
+                                        && isMovingAttempt(attempt)
+                                        && attempt.phase.compareTo(Phase.COMMITTED) < 0));
     }
 
     private void commitSplit() {
@@ -345,12 +375,12 @@ public final class SplitModel {
     }
 
     private boolean ownsRange(Shard shard) {
-        return shard.equals(child) ? isChildActive
-                : !hasSplit && appendedSplit.isEmpty() && !isDraining;
+        return shard.equals(child) ? isChildActive : !hasSplit && appendedSplit.isEmpty() && !isDraining;
     }
 
     private boolean isMarked(Shard shard, int key) {
-        return attempts.stream().anyMatch(attempt -> attempt.participant.equals(shard) && attempt.key == key && attempt.holdsMark());
+        return attempts.stream()
+                .anyMatch(attempt -> attempt.participant.equals(shard) && attempt.key == key && attempt.holdsMark());
     }
 
     private boolean isMovingAttempt(Attempt attempt) {

@@ -19,6 +19,7 @@ import wold.tools.command.KeyCommand;
 import wold.tools.command.RollbackCommand;
 import wold.tools.command.ServerCommand;
 import wold.tools.command.SettingCommand;
+import wold.tools.command.ShardCommand;
 import wold.tools.command.SiteCommand;
 import wold.tools.command.StatusPageCommand;
 import wold.tools.command.StreamCommand;
@@ -54,6 +55,7 @@ public final class Main {
             StatusPageCommand.class,
             SiteCommand.class,
             SettingCommand.class,
+            ShardCommand.class,
             TableCommand.class,
             TransactionCommand.class,
             StreamCommand.class,

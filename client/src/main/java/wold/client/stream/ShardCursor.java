@@ -1,5 +1,6 @@
 package wold.client.stream;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
@@ -33,6 +34,16 @@ final class ShardCursor {
                 ? lastRecord
                 : page.records().get(page.records().size() - 1);
         return page;
+    }
+
+    /** Returns the cursors that continue this ended shard; none if its stream is disabled. */
+    List<ShardCursor> openChildren() throws InterruptedException {
+        TableStream current = stream.listChildIds(shardId).isEmpty()
+                ? TableStream.describeStream(stream.connection(), stream.arn())
+                : stream;
+        return current.listChildIds(shardId).stream()
+                .map(childId -> new ShardCursor(current, childId, startTimestamp))
+                .toList();
     }
 
     private String createIterator() throws InterruptedException {

@@ -3,6 +3,7 @@ package wold.client.stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import software.amazon.awssdk.protocols.jsoncore.JsonNode;
 
 /** The description of one stream, which has every change of its table that commits above {@code startTimestamp}. */
@@ -13,7 +14,7 @@ record TableStream(
         long startTimestamp,
         long currentTimestamp,
         long retentionSeconds,
-        List<String> shardIds) {
+        Map<String, String> parentIdByShardId) {
     /** A table's name selects its latest stream. */
     static TableStream describeStream(StreamConnection connection, String nameOrArn) throws InterruptedException {
         String arn = nameOrArn;
@@ -39,8 +40,24 @@ record TableStream(
                 Long.parseLong(getText(description, "CurrentTimestamp")),
                 Long.parseLong(getText(description, "RetentionSeconds")),
                 description.field("Shards").orElseThrow().asArray().stream()
-                        .map(shard -> getText(shard, "ShardId"))
-                        .toList());
+                        .collect(Collectors.toMap(
+                                shard -> getText(shard, "ShardId"),
+                                shard -> shard.field("ParentShardId")
+                                        .map(JsonNode::text)
+                                        .orElse(""))));
+    }
+
+    List<String> listRootIds() {
+        return parentIdByShardId.keySet().stream()
+                .filter(id -> !parentIdByShardId.containsKey(parentIdByShardId.get(id)))
+                .sorted()
+                .toList();
+    }
+
+    List<String> listChildIds(String parentId) {
+        return parentIdByShardId.keySet().stream()
+                .filter(id -> parentId.equals(parentIdByShardId.get(id)))
+                .toList();
     }
 
     String createIterator(String shardId, String type, Map<String, String> position) throws InterruptedException {

@@ -71,7 +71,7 @@ public final class TransactionReader implements AutoCloseable {
         deliveredTimestamp =
                 position.commitTimestamp() - (position.transactionId().equals(StreamPosition.LAST_ID) ? 0 : 1);
         for (TableStream stream : streams) {
-            stream.shardIds()
+            stream.listRootIds()
                     .forEach(
                             shardId -> shards.add(new Shard(new ShardCursor(stream, shardId, deliveredTimestamp + 1))));
         }
@@ -191,7 +191,12 @@ public final class TransactionReader implements AutoCloseable {
                 () -> {
                     try {
                         long startNanos = System.nanoTime();
-                        addPage(shard, shard.cursor.readPage(pageLimit), startNanos);
+                        ShardPage page = shard.cursor.readPage(pageLimit);
+                        addPage(
+                                shard,
+                                page,
+                                page.nextIterator() == null ? shard.cursor.openChildren() : List.of(),
+                                startNanos);
                     } catch (InterruptedException | RuntimeException | Error e) {
                         recordFailure(e);
                     }
@@ -200,7 +205,7 @@ public final class TransactionReader implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    private synchronized void addPage(Shard shard, ShardPage page, long startNanos) {
+    private synchronized void addPage(Shard shard, ShardPage page, List<ShardCursor> children, long startNanos) {
 
         for (StreamRecord record : page.records()) {
 
@@ -210,6 +215,10 @@ public final class TransactionReader implements AutoCloseable {
             }
         }
         shard.resolvedTimestamp = Math.max(shard.resolvedTimestamp, page.resolvedTimestamp());
+        if (!children.isEmpty()) {
+            replaceShard(shard, children);
+            return;
+        }
         shard.isEnded = page.nextIterator() == null;
         shard.isPaused = !shard.isEnded && mustPause(shard);
         if (!shard.isEnded && !shard.isPaused) {
@@ -223,6 +232,19 @@ public final class TransactionReader implements AutoCloseable {
         if (shard.isEnded || computeResolvedTimestamp() > deliveredTimestamp) {
             notifyAll();
         }
+    }
+
+    private void replaceShard(Shard parent, List<ShardCursor> children) {
+        shards.remove(parent);
+        for (ShardCursor cursor : children) {
+            var child = new Shard(cursor);
+            child.resolvedTimestamp = parent.resolvedTimestamp;
+            shards.add(child);
+            scheduleRead(child, 0);
+        }
+        Shard lastChild = shards.get(shards.size() - 1);
+        lastChild.records.addAll(parent.records);
+        lastChild.bufferedBytes = parent.bufferedBytes;
     }
 
     private synchronized void recordFailure(Throwable cause) {

@@ -100,6 +100,7 @@ public final class Failures {
                     Result.Page _,
                     Result.Versions _,
                     Result.Sizes _,
+                    Result.Imported _,
                     Result.TableSize _,
                     Result.Votes _ ->
                 throw Invariants.createViolation("the operation does not expect result=%s", result);

@@ -112,6 +112,7 @@ public final class OperatorApi {
         changeOperations.put(
                 "FinalizeUpgrade", requester -> new FinalizeUpgradeOperation(loop.getMembership(), requester));
         changeOperations.put("UpdateSetting", requester -> new UpdateSettingOperation(loop.getMembership(), requester));
+        changeOperations.put("SplitShard", requester -> new SplitShardOperation(loop.getMembership(), requester));
         changeOperations.put("UpdateSite", requester -> new UpdateSiteOperation(loop.getMembership(), requester));
         changeOperations.put(
                 "RemoveNode",

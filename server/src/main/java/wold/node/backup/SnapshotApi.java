@@ -90,7 +90,23 @@ public final class SnapshotApi {
                 "ReleaseSnapshot", _ -> createOperation(ReleaseRequest.class, this::releaseSnapshot));
     }
 
-    private static <T> AdminOperation createOperation(Class<T> requestType, BiConsumer<T, Consumer<Response>> handler) {
+    /** A request can name the child of a split before this node's map does. */
+    private <T> AdminOperation createOperation(Class<T> requestType, BiConsumer<T, Consumer<Response>> handler) {
+        return (body, callback) -> parseOperation(requestType, (request, _) -> {
+                    Integer shard = request instanceof ReadRequest read
+                            ? read.shard()
+                            : request instanceof ReleaseRequest release ? release.shard() : null;
+                    if (shard == null || shard < client.getShardCount()) {
+                        handler.accept(request, callback);
+                    } else {
+                        catalog.refresh(
+                                _ -> parseOperation(requestType, handler).execute(body, callback));
+                    }
+                })
+                .execute(body, callback);
+    }
+
+    private static <T> AdminOperation parseOperation(Class<T> requestType, BiConsumer<T, Consumer<Response>> handler) {
         return (body, callback) -> {
             try {
                 handler.accept(requireMember(MAPPER.readValue(body, requestType), "A JSON object"), callback);

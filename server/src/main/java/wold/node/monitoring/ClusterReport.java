@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import wold.item.ShardRanges;
+import wold.item.ShardSplit;
 import wold.routing.NodeEntry;
 import wold.routing.Site;
 import wold.routing.Topology;
@@ -19,7 +20,7 @@ import wold.routing.Topology;
  * @param followerIds by shard, the other replicas
  * @param moveCount the replicas that are moving to another node
  * @param shedLeaderCountByNode by name, the nodes whose leaders are in another site because they were saturated
- * @param ranges of the data shards, in hash order. The shard without one is the metadata group
+ * @param ranges of the data shards, in hash order. The first shard without one is the metadata group
  * @param sites in slot order
  */
 public record ClusterReport(
@@ -30,13 +31,15 @@ public record ClusterReport(
         int moveCount,
         Map<String, Long> shedLeaderCountByNode,
         List<Range> ranges,
-        List<Site> sites) {
+        List<Site> sites,
+        List<ShardSplit> splits) {
 
     public ClusterReport {
         // A node of release 0.1.0 omits it.
         shedLeaderCountByNode = Objects.requireNonNullElse(shedLeaderCountByNode, Map.of());
         // Releases before 0.4.0 omit these.
         ranges = Objects.requireNonNullElse(ranges, List.of());
+        splits = Objects.requireNonNullElse(splits, List.of());
         sites = Objects.requireNonNullElseGet(sites, () -> Topology.createDefaultSites(leaderSites));
     }
 
@@ -69,7 +72,8 @@ public record ClusterReport(
                 topology.getMoves().size(),
                 topology.countShedLeaders(),
                 listRanges(topology.getRanges()),
-                topology.getSiteEntries());
+                topology.getSiteEntries(),
+                topology.getRanges().getSplits());
     }
 
     /** A report without {@code ranges} is from a release whose ranges are equal. */
@@ -84,7 +88,8 @@ public record ClusterReport(
                 IntStream.range(0, preferredLeaderIds.size())
                         .filter(shard -> !dataShards.contains(shard))
                         .findFirst()
-                        .orElseThrow());
+                        .orElseThrow(),
+                splits);
     }
 
     private static List<Range> listRanges(ShardRanges table) {

@@ -162,6 +162,10 @@ public final class Metrics {
                 "shards",
                 "Shards of the cluster, the metadata group included",
                 status.map().topology().getGroupCount());
+        addGauge(
+                "unfinished_splits",
+                "Shard splits of the cluster that are not finished",
+                status.map().topology().getRanges().listUnfinishedSplits().size());
         addGauge("replicas", "Shard replicas on this node", status.replicas().size());
         addGauge(
                 "leaders",

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import wold.codec.ByteWriter;
+import wold.item.ShardRanges;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.ledger.RecordOrigin;
@@ -58,7 +59,7 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
             return raft.resetShard(
                     order,
                     Set.of(),
-                    Stream.of(commands, streamTableStates(map), listStreamStates(map))
+                    Stream.of(commands, streamRange(map, order.shard()), streamTableStates(map), listStreamStates(map))
                             .flatMap(part -> part)
                             .map(ShardReset::encodeCommand)
                             .toList());
@@ -80,6 +81,14 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                 mapReset.findRemovedIds(map.topology()),
                 List.of(encodeCommand(
                         new Command.Write(TimestampClock.getFirstTimestamp(order.generation()), changes))));
+    }
+
+    /** The lost entries can include a split. The child of an unfinished one gets its range from its parent. */
+    private static Stream<Command> streamRange(ClusterMap map, int shard) {
+        ShardRanges ranges = map.topology().getRanges();
+        return ranges.listUnfinishedSplits().stream().anyMatch(split -> split.child() == shard)
+                ? Stream.empty()
+                : Stream.of(new Command.SetRange(ranges.getRange(shard)), new Command.FinishSplit(shard));
     }
 
     /** The lost entries can include a deletion or an undeletion that the map lists as complete, and so never repeats. */

@@ -139,6 +139,9 @@ public final class Controller {
                 context.settings().maxMovesPerNode(),
                 weightBalancer.getMaxMoveCount(current, context.getNanos()),
                 map.version() + 1));
+        if (context.settings().splitsAutomatically()) {
+            topology = SplitPlanner.splitForNodes(topology, liveness::isLive);
+        }
         LeaderPlacement leaders = planLeaders(topology, shedShards);
         return leaders.equals(topology.getLeaderPlacement()) ? topology : topology.withLeaderPlacement(leaders);
     }

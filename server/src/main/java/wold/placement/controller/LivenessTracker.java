@@ -128,7 +128,7 @@ public final class LivenessTracker {
     }
 
     /** Answers as of the last call of {@link #advanceTime}. */
-    boolean isLive(int nodeId) {
+    public boolean isLive(int nodeId) {
         Arrival arrival = arrivalByNodeId.get(nodeId);
         return arrival != null && arrival.nanos() >= liveThresholdNanos;
     }

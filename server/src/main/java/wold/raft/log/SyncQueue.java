@@ -12,7 +12,7 @@ public final class SyncQueue {
     private long syncedBatch;
     private long stallNanos;
 
-    void recordWrite(long batch) {
+    public void recordWrite(long batch) {
         writtenBatch = batch;
     }
 

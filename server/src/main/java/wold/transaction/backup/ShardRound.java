@@ -26,6 +26,7 @@ final class ShardRound {
     private final Predicate<SnapshotState> isFinal;
     private final Consumer<Optional<List<SnapshotState>>> callback;
     private final Map<Integer, SnapshotState> states = new TreeMap<>();
+    private int plannedShardCount;
     private int nextOrdinal;
     private int endOrdinal;
     private int runningCount;
@@ -47,8 +48,9 @@ final class ShardRound {
         this.callback = callback;
     }
 
-    /** Addresses {@code shardCount} data shards with consecutive ordinals. */
+    /** Addresses {@code shardCount} data shards with consecutive ordinals. A split of any shard ends the round like a timeout. */
     void startRound(int firstOrdinal, int shardCount) {
+        plannedShardCount = router.getRanges().getDataShardCount();
         nextOrdinal = firstOrdinal;
         endOrdinal = firstOrdinal + shardCount;
         startShards();
@@ -56,7 +58,8 @@ final class ShardRound {
 
     /** Continues after a timeout, so that one unavailable shard does not end the leases of the others. */
     private void startShards() {
-        while (nextOrdinal < endOrdinal && runningCount < MAX_CONCURRENT_SHARDS) {
+        timedOut |= isTableChanged();
+        while (!isTableChanged() && nextOrdinal < endOrdinal && runningCount < MAX_CONCURRENT_SHARDS) {
             runningCount++;
             sendRequest(
                     router.getRanges().getShardOfOrdinal(nextOrdinal++), timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
@@ -66,7 +69,17 @@ final class ShardRound {
         }
     }
 
+    private boolean isTableChanged() {
+        return router.getRanges().getDataShardCount() != plannedShardCount;
+    }
+
     private void sendRequest(int shard, long deadlineMillis) {
+        if (isTableChanged()) {
+            runningCount--;
+            startShards();
+            return;
+        }
+
         int nodeId = router.getTarget(shard);
         transport.sendRequest(nodeId, shard, request, SHARD_TIMEOUT_MILLIS / 4, result -> {
             updateRoute(shard, nodeId, result);

@@ -89,7 +89,7 @@ public final class SnapshotClient {
             } else {
                 int epoch = latest.token().equals(token) ? latest.epoch() : latest.epoch() + 1;
                 var target = new SnapshotState(token, epoch, Phase.OPEN, 0, leaseMillis);
-                advanceShards(target, listSteps(target, states).iterator(), states, callback);
+                advanceShards(target, listSteps(target, states).iterator(), states.size(), states, callback);
             }
         });
     }
@@ -118,7 +118,7 @@ public final class SnapshotClient {
                     !cutNonces.isEmpty(),
                     own.size() == states.size() && own.stream().allMatch(state -> state.phase() == Phase.RELEASED),
                     own.stream().mapToInt(SnapshotState::leaseMillis).min().orElse(0),
-                    cutNonces.size() == states.size() ? cutNonces : List.of()));
+                    cutNonces.size() == states.size() ? removeInheritedNonces(cutNonces) : List.of()));
         });
     }
 
@@ -139,6 +139,11 @@ public final class SnapshotClient {
 
     /** Closes the snapshot on {@code shardCount} shards, which discard its before-images. Answers Released or a Failure. */
     public void releaseShards(Digest token, int firstOrdinal, int shardCount, Consumer<SnapshotResult> callback) {
+        if (firstOrdinal + shardCount > getShardCount()) {
+            timers.scheduleTask(0, () -> callback.accept(Failure.UNAVAILABLE));
+            return;
+        }
+
         new ShardRound(
                         router,
                         timers,
@@ -168,12 +173,19 @@ public final class SnapshotClient {
     }
 
     private void advanceShards(
-            SnapshotState target, Iterator<Step> steps, List<SnapshotState> states, Consumer<SnapshotResult> callback) {
+            SnapshotState target,
+            Iterator<Step> steps,
+            int plannedShardCount,
+            List<SnapshotState> states,
+            Consumer<SnapshotResult> callback) {
         Optional<Failure> failure = states.stream()
                 .flatMap(state -> findFailure(state, target).stream())
                 .findFirst();
         if (failure.isPresent()) {
             callback.accept(failure.get());
+        } else if (plannedShardCount != getShardCount()) {
+            // The steps would omit the child of a split.
+            callback.accept(Failure.UNAVAILABLE);
         } else if (steps.hasNext()) {
             Step step = steps.next();
             if (step.target().phase() == Phase.READABLE) {
@@ -184,7 +196,7 @@ public final class SnapshotClient {
                             state -> hasReached(state, step.target())
                                     || findFailure(state, target).isPresent(),
                             callback,
-                            newStates -> advanceShards(target, steps, newStates, callback))
+                            newStates -> advanceShards(target, steps, plannedShardCount, newStates, callback))
                     .startRound(step.firstOrdinal(), step.shardCount());
         } else {
             callback.accept(new SnapshotResult.Created(target.epoch()));
@@ -210,6 +222,11 @@ public final class SnapshotClient {
                 request,
                 isFinal,
                 states -> states.ifPresentOrElse(onStates, () -> onFailure.accept(Failure.UNAVAILABLE)));
+    }
+
+    /** A shard can split once it has released the snapshot. Its child repeats its nonce, and is no part of the snapshot. */
+    private static List<Long> removeInheritedNonces(List<Long> nonces) {
+        return nonces.contains(ANY_NONCE) ? nonces : nonces.stream().distinct().toList();
     }
 
     private static boolean hasCut(SnapshotState state, Digest token) {

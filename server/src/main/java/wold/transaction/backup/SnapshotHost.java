@@ -95,7 +95,8 @@ public final class SnapshotHost implements MessageHandler {
             return;
         }
         // Equal ranges prove that the requests of a backup, through any gateways, cover each key once.
-        HashRange range = replica.getState().getRange();
+        ShardLeader leader = replica.getLeader();
+        HashRange range = leader != null ? leader.range : replica.getState().getRange();
         if (!expectedRange.equals(range)) {
             sendReply.accept(range == null ? SnapshotResult.Failure.UNAVAILABLE : SnapshotResult.Failure.WRONG_SHARD);
             return;

@@ -101,6 +101,11 @@ public final class AppliedStreams {
         }
     }
 
+    /** The child of a split starts without records. */
+    public void resetPositions() {
+        seriesByStreamId.clear();
+    }
+
     public void writeState(ByteWriter writer) {
         finishRows();
         FieldCodec.writeList(writer, states.listStates(), (target, state) -> {

@@ -14,6 +14,22 @@ import wold.time.TimestampClock;
  */
 public record RecordPage(
         List<ChangeRecord> records, StreamCursor nextCursor, long resolvedTimestamp, boolean hasMore, boolean isLast) {
+    /** Omits the records after the split at {@code splitTimestamp}. The resolved timestamp must also hold for the split's child. */
+    public RecordPage endBefore(long splitTimestamp, StreamCursor cursor) {
+        List<ChangeRecord> earlier = records.stream()
+                .filter(record -> record.position().timestamp() < splitTimestamp)
+                .toList();
+        if (hasMore && nextCursor.position().timestamp() < splitTimestamp) {
+            return new RecordPage(records, nextCursor, Math.min(resolvedTimestamp, splitTimestamp - 1), true, false);
+        }
+        return new RecordPage(
+                earlier,
+                earlier.isEmpty() ? cursor : new StreamCursor(earlier.getLast().position()),
+                TimestampClock.NO_TIMESTAMP,
+                false,
+                true);
+    }
+
     /** Returns null if the record that follows {@code cursor} has expired, unless the cursor allows that. */
     public static @Nullable RecordPage decodeRows(StreamResult.Rows rows, StreamCursor cursor, int maxRecordCount) {
         List<ChangeRecord> records = new ArrayList<>();

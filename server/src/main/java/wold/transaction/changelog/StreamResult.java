@@ -3,12 +3,13 @@ package wold.transaction.changelog;
 import java.util.List;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.item.HashRange;
 import wold.transaction.protocol.FieldCodec;
 
 /** The answer to a {@link StreamRequest}. */
 public sealed interface StreamResult {
     /** The shard has opened or closed the stream at {@code changeTimestamp}. Its earlier votes are resolved, at or below {@code lastTimestamp}. */
-    record Changed(long changeTimestamp, long lastTimestamp) implements StreamResult {}
+    record Changed(long changeTimestamp, long lastTimestamp, HashRange range) implements StreamResult {}
 
     /**
      * Consecutive {@code values} of {@link AppliedStreams}, and the replica's state when it read them.
@@ -16,7 +17,12 @@ public sealed interface StreamResult {
      * @param resolvedTimestamp every record after {@code lastPosition} has a higher commit timestamp
      * @param isClosed whether no record will follow {@code lastPosition}
      */
-    record Rows(List<byte[]> values, RecordPosition lastPosition, long resolvedTimestamp, boolean isClosed)
+    record Rows(
+            List<byte[]> values,
+            RecordPosition lastPosition,
+            long resolvedTimestamp,
+            boolean isClosed,
+            List<Long> splitTimestamps)
             implements StreamResult {}
 
     /** {@code leaderId} is a node to ask instead, or {@code PeerStatus.NO_NODE}. */
@@ -32,15 +38,16 @@ public sealed interface StreamResult {
     default void writeTo(ByteWriter writer) {
         switch (this) {
             case Changed changed ->
-                writer.writeByte(Type.CHANGED.ordinal())
+                changed.range.writeTo(writer.writeByte(Type.CHANGED.ordinal())
                         .writeLong(changed.changeTimestamp)
-                        .writeLong(changed.lastTimestamp);
+                        .writeLong(changed.lastTimestamp));
             case Rows rows -> {
                 FieldCodec.writeList(writer.writeByte(Type.ROWS.ordinal()), rows.values, ByteWriter::writeBytes);
                 rows.lastPosition
                         .writeTo(writer)
                         .writeLong(rows.resolvedTimestamp)
                         .writeBoolean(rows.isClosed);
+                FieldCodec.writeList(writer, rows.splitTimestamps, ByteWriter::writeLong);
             }
             case Unavailable unavailable ->
                 writer.writeByte(Type.UNAVAILABLE.ordinal()).writeInt(unavailable.leaderId);
@@ -49,13 +56,14 @@ public sealed interface StreamResult {
 
     static StreamResult readFrom(ByteReader reader) {
         return switch (reader.readEnum(Type.values())) {
-            case CHANGED -> new Changed(reader.readLong(), reader.readLong());
+            case CHANGED -> new Changed(reader.readLong(), reader.readLong(), HashRange.readFrom(reader));
             case ROWS ->
                 new Rows(
                         FieldCodec.readList(reader, ByteReader::readBytes),
                         RecordPosition.readFrom(reader),
                         reader.readLong(),
-                        reader.readBoolean());
+                        reader.readBoolean(),
+                        FieldCodec.readList(reader, ByteReader::readLong));
             case UNAVAILABLE -> new Unavailable(reader.readInt());
         };
     }

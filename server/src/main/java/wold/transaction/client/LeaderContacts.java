@@ -14,18 +14,26 @@ final class LeaderContacts {
     private static final long NO_ELECTION = Long.MIN_VALUE;
 
     private final Router router;
-    private final long[] answerMillisByShard;
-    private final long[] nextProbeMillisByShard;
-    private final int[] leaderIdByShard;
+    private long[] answerMillisByShard = {};
+    private long[] nextProbeMillisByShard = {};
+    private int[] leaderIdByShard = {};
 
     LeaderContacts(Router router) {
         this.router = router;
-        int groupCount = router.getRanges().getGroupCount();
-        answerMillisByShard = new long[groupCount];
-        nextProbeMillisByShard = new long[groupCount];
-        leaderIdByShard = new int[groupCount];
-        Arrays.fill(answerMillisByShard, Long.MIN_VALUE);
-        Arrays.fill(nextProbeMillisByShard, NO_ELECTION);
+    }
+
+    /** Must precede every other call for {@code shard}. */
+    void addShard(int shard) {
+        int oldCount = leaderIdByShard.length;
+        if (shard < oldCount) {
+            return;
+        }
+        int groupCount = Math.max(shard + 1, router.getRanges().getGroupCount());
+        answerMillisByShard = Arrays.copyOf(answerMillisByShard, groupCount);
+        nextProbeMillisByShard = Arrays.copyOf(nextProbeMillisByShard, groupCount);
+        leaderIdByShard = Arrays.copyOf(leaderIdByShard, groupCount);
+        Arrays.fill(answerMillisByShard, oldCount, groupCount, Long.MIN_VALUE);
+        Arrays.fill(nextProbeMillisByShard, oldCount, groupCount, NO_ELECTION);
     }
 
     /** {@code leaderId} has answered as the serving leader of {@code shard}. */

@@ -355,7 +355,8 @@ public final class RequestRouter {
         if (!router.canReachMajority()) {
             return new Result.Refused(Result.Cause.NO_MAJORITY);
         }
-        if (policy.admitsAllShards()) {
+        // The last batch of a split ends a pause of its keys.
+        if (policy.admitsAllShards() || request instanceof Request.Import) {
             return null;
         }
         Refusal refusal = policy.checkShard(shard);
@@ -436,6 +437,7 @@ public final class RequestRouter {
         if (pending.wasMisrouted) {
             rerouteRequest(pending);
         }
+        contacts.addShard(pending.shard);
         pending.targetId = router.getTarget(pending.shard);
         if (pending.request instanceof Request.Submit
                 && !contacts.tryAcquireTransmission(pending.shard, pending.targetId, timers.getNowMillis())) {
@@ -537,12 +539,15 @@ public final class RequestRouter {
             case Request.Submit _,
                     Request.Revoke _,
                     Request.Write _,
+                    Request.Broadcast _,
                     Request.DropTable _,
                     Request.SetTableHidden _,
                     Request.FenceMap _,
                     Request.ChangeMap _,
                     Request.ResetDateFloor _ -> true;
             case Request.Describe _,
+                    Request.Import _,
+                    Request.FinishSplit _,
                     Request.Read _,
                     Request.EstimateSize _,
                     Request.Collect _,

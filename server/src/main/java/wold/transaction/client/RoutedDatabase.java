@@ -166,7 +166,7 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void setTableHidden(int tableId, boolean isHidden, long mapVersion, int shard, Consumer<Result> callback) {
-        sendRequest(shard, new Request.SetTableHidden(tableId, isHidden, mapVersion), callback);
+        sendBroadcast(shard, new Request.SetTableHidden(tableId, isHidden, mapVersion), callback);
     }
 
     @Override
@@ -176,22 +176,26 @@ public final class RoutedDatabase implements Database {
 
     @Override
     public void dropTable(int tableId, int shard, Consumer<Result> callback) {
-        sendRequest(shard, new Request.DropTable(tableId), callback);
+        sendBroadcast(shard, new Request.DropTable(tableId), callback);
     }
 
     @Override
     public void resetDateFloor(long signedSeconds, int shard, Consumer<Result> callback) {
-        sendRequest(shard, new Request.ResetDateFloor(signedSeconds), callback);
+        sendBroadcast(shard, new Request.ResetDateFloor(signedSeconds), callback);
     }
 
     @Override
     public void fenceMap(long minMapVersion, int shard, Consumer<Result> callback) {
-        sendRequest(shard, new Request.FenceMap(minMapVersion), callback);
+        sendBroadcast(shard, new Request.FenceMap(minMapVersion), callback);
     }
 
     void sendRequest(int shard, Request request, Consumer<Result> callback) {
         requests.startRequest(
                 shard, request, arrivalMillis.getAsLong(), mapVersion, (result, _) -> callback.accept(result));
+    }
+
+    private void sendBroadcast(int shard, Request request, Consumer<Result> callback) {
+        sendRequest(shard, new Request.Broadcast(getRanges().getRange(shard), request), callback);
     }
 
     private void routeRequest(Request request, Consumer<Result> callback) {

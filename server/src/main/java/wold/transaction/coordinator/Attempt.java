@@ -460,7 +460,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         boolean rejected = false;
         boolean hasUnits = false;
         for (Part part : parts) {
-            if (part.voteIndex == 0) {
+            if (part.voteIndex == 0 || part.reasons.contains(Reason.WRONG_SHARD)) {
                 return new Outcome.Abandoned(getId());
             }
             rejected |= !part.reasons.isEmpty();

@@ -56,6 +56,9 @@ public final class TokenRequests {
     }
 
     public void handleSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
+        if (leader.refuseForeignToken(caller, submit.token())) {
+            return;
+        }
         Attempt attempt = coordinator.findAttempt(leader, submit.token());
         if (attempt != null) {
             if (!hasPayload(submit, attempt.getPayload())) {
@@ -113,6 +116,10 @@ public final class TokenRequests {
 
     public void handleDescribe(ShardLeader leader, Caller caller, Request.Describe describe) {
         Digest token = describe.token();
+        if (leader.refuseForeignToken(caller, token)) {
+            return;
+        }
+
         Attempt attempt = coordinator.findAttempt(leader, token);
         if (attempt != null && !attempt.isAbandoned()) {
             joinAttempt(attempt, caller, describe.resendContext(), List.of());
@@ -132,6 +139,10 @@ public final class TokenRequests {
     /** Any answer that says the token cannot apply holds for a whole retention period from this request. */
     public void handleRevoke(ShardLeader leader, Caller caller, Request.Revoke revoke) {
         Digest token = revoke.token();
+        if (leader.refuseForeignToken(caller, token)) {
+            return;
+        }
+
         ResendContext context = revoke.resendContext();
         Attempt attempt = coordinator.findAttempt(leader, token);
         if (attempt != null && !attempt.isAbandoned()) {
@@ -168,7 +179,7 @@ public final class TokenRequests {
             return;
         }
         tokens.readSpilledResult(leader, caller, entry, result -> {
-            if (leader.isServing() && entry.equals(tokens.findEntry(leader, token))) {
+            if (leader.isServing() && leader.ownsToken(token) && entry.equals(tokens.findEntry(leader, token))) {
                 recordCancellation(leader, caller, token, entry.payload(), result, context);
             } else {
                 // The term ended, or the entry expired or was replaced, during the read.

@@ -1,9 +1,9 @@
 package wold.transaction.loop;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Generations;
+import wold.runtime.GrowingLongArray;
 import wold.transaction.protocol.Message;
 
 /**
@@ -18,25 +18,19 @@ public final class Watermarks {
     private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
 
     /** For each shard, the decided index and then the resolved index. */
-    private final AtomicLongArray indexes;
+    private final GrowingLongArray indexes = new GrowingLongArray();
 
     /** For each shard, the term and the index of an entry that this node's follower knows to be committed. */
-    private final AtomicLongArray commits;
-
-    /** {@code groupCount} is the number of data shards plus one for the metadata group. */
-    public Watermarks(int groupCount) {
-        indexes = new AtomicLongArray(2 * groupCount);
-        commits = new AtomicLongArray(groupCount);
-    }
+    private final GrowingLongArray commits = new GrowingLongArray();
 
     /** Every Begin through this {@link Generations#qualifyIndex qualified index} has a committed Decision. */
     public long getDecidedIndex(int shard) {
-        return indexes.get(2 * shard);
+        return indexes.getValue(2 * shard);
     }
 
     /** Every vote through this qualified index has a committed resolution. */
     public long getResolvedIndex(int shard) {
-        return indexes.get(2 * shard + 1);
+        return indexes.getValue(2 * shard + 1);
     }
 
     Message.WatermarkReport createReport(IntStream shards, @Nullable Integer answerLoopIndex) {
@@ -50,7 +44,7 @@ public final class Watermarks {
     public void recordCommit(int shard, long term, long index) {
         long packedTerm = packTerm(term);
         if (index <= INDEX_MASK && packedTerm >= 0) {
-            commits.setRelease(shard, packedTerm << INDEX_BITS | index);
+            commits.setValue(shard, packedTerm << INDEX_BITS | index);
         }
     }
 
@@ -58,7 +52,7 @@ public final class Watermarks {
      * Returns true only if the entry that the leader of {@code term} appended at {@code index} is committed. The commit of a later entry of the same term implies that.
      */
     public boolean isCommitted(int shard, long term, long index) {
-        long commit = commits.getAcquire(shard);
+        long commit = commits.getValue(shard);
         return commit >>> INDEX_BITS == packTerm(term) && (commit & INDEX_MASK) >= index;
     }
 
@@ -70,7 +64,7 @@ public final class Watermarks {
     }
 
     public void advanceIndexes(int shard, long decidedIndex, long resolvedIndex) {
-        indexes.accumulateAndGet(2 * shard, decidedIndex, Math::max);
-        indexes.accumulateAndGet(2 * shard + 1, resolvedIndex, Math::max);
+        indexes.raiseValue(2 * shard, decidedIndex);
+        indexes.raiseValue(2 * shard + 1, resolvedIndex);
     }
 }

@@ -10,7 +10,6 @@ import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Message;
-import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Position;
 import wold.transaction.replica.ShardLeader;
@@ -107,12 +106,7 @@ public final class Participant {
 
     /** A new vote waits for a starving page, because it could become durable before a distant coordinator answers. */
     private void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
-        if (!ownsOperations(leader, prepare.operations()) && VoteTable.findVote(leader, prepare.attempt()) == null) {
-            sender.sendMessage(
-                    senderId, prepare.attempt().shard(), new Message.RangeRefusal(prepare.attempt(), leader.shard));
-            context.reachFaultPoint("participant.afterRangeRefusal");
-            return;
-        }
+
         CollectedReads reads = leader.collectedReads;
         if (reads != null
                 && reads.wouldFailStarvingPage(prepare)
@@ -130,15 +124,6 @@ public final class Participant {
             }
         }
         voter.handlePrepare(leader, senderId, prepare);
-    }
-
-    private static boolean ownsOperations(ShardLeader leader, List<Operation> operations) {
-        for (int index = 0; index < operations.size(); index++) {
-            if (!leader.ownsKey(operations.get(index).key())) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private void handleQuery(ShardLeader leader, int senderId, Message.Query query) {

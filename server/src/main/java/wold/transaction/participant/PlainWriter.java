@@ -90,6 +90,10 @@ public final class PlainWriter {
 
     private void evaluateWrite(ShardLeader leader, Caller caller, Request.Write write) {
         Operation operation = write.operation();
+        if (!leader.ownsKey(operation.key())) {
+            leader.refuseForeignRequest(caller);
+            return;
+        }
         WriteId id = write.requestId();
         Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(operation, 0);
         if (id != null && id.legacy() != null) {

@@ -102,6 +102,10 @@ public final class Vote extends Mark {
     /** Returns whether it may be of the token of {@code prepare}, from an attempt that lost its Begin or was abandoned. */
     boolean mayShareToken(Message.Prepare prepare) {
         Position abandoned = prepare.abandonedAttempt();
+        if (abandoned != null && abandoned.shard() != prepare.attempt().shard() && attemptShard == abandoned.shard()) {
+            // A split has moved the token.
+            return (term < leader.term || writerId == prepare.writerId()) && attemptIndex < abandoned.index();
+        }
         return attemptShard == prepare.attempt().shard()
                 && (term < leader.term || writerId == prepare.writerId())
                 && (attemptTerm < prepare.attempt().term() || (abandoned != null && attemptIndex < abandoned.index()));

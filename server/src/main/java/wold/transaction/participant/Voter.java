@@ -94,7 +94,9 @@ public final class Voter {
         }
         Vote vote = VoteTable.findVote(leader, prepare.attempt());
         boolean isRepeated = vote != null;
-        if (vote == null) {
+        if (vote == null && !ownsOperations(leader, prepare.operations())) {
+            vote = rejectForeignKeys(leader, senderId, prepare);
+        } else if (vote == null) {
             Contention hotItem = hotItems.findFirstHotItem(prepare);
             Message answer = createAnswerWithoutVote(leader, prepare, hotItem != null);
 
@@ -125,6 +127,34 @@ public final class Voter {
             vote.reportedTentative = true;
             reporter.sendReport(vote, false);
         }
+    }
+
+    private static boolean ownsOperations(ShardLeader leader, List<Operation> operations) {
+        for (int index = 0; index < operations.size(); index++) {
+            if (!leader.ownsKey(operations.get(index).key())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** An attempt with a notice or a delegation cannot time out, so it also gets a no vote. */
+    private @Nullable Vote rejectForeignKeys(ShardLeader leader, int senderId, Message.Prepare prepare) {
+        sender.sendMessage(
+                senderId, prepare.attempt().shard(), new Message.RangeRefusal(prepare.attempt(), leader.shard));
+        context.reachFaultPoint("participant.afterRangeRefusal");
+        if (prepare.delegation() == null && !prepare.replacesVote()) {
+            return null;
+        }
+
+        List<Reason> reasons = Collections.nCopies(prepare.operations().size(), Reason.WRONG_SHARD);
+        long timestamp = TimestampClock.NO_TIMESTAMP;
+        long index = leader.appendCommand(
+                new Command.Vote(prepare.attempt(), reasons, timestamp, 0, ItemChange.NO_CHANGES), true);
+        var vote = new Vote(leader, prepare.attempt(), leader.term, index, timestamp, reasons, markClock.getNanos());
+        items.addMark(vote, List.of(), false);
+        VoteTable.addVote(leader, prepare.attempt());
+        return vote;
     }
 
     /** The term may have ended, or the coordinator been fenced, since {@code prepare} arrived. */

@@ -95,6 +95,15 @@ public sealed interface Command {
     /** The hashes of the keys and tokens that the shard owns from this entry on. */
     record SetRange(HashRange range) implements Command {}
 
+    /** The shard gives {@code childRange} to {@code child}, which lacks only {@code lastBatch}. It has such rows in {@code keySpaceIds}. */
+    record Split(int child, HashRange childRange, long timestamp, List<Integer> keySpaceIds, SplitBatch lastBatch)
+            implements Command {}
+
+    record Import(SplitBatch batch) implements Command {}
+
+    /** The parent of {@code child} deletes the rows that it has given up, and {@code child} resumes the expiry of its tokens. */
+    record FinishSplit(int child) implements Command {}
+
     /** The state of a vote. It leaves PENDING once. */
     enum Resolution {
         PENDING,

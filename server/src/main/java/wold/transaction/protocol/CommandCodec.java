@@ -7,6 +7,7 @@ import static wold.transaction.protocol.FieldCodec.writeDigest;
 import java.util.List;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.item.HashRange;
 import wold.item.StreamView;
 import wold.ledger.RecordOrigin;
 
@@ -31,7 +32,10 @@ public final class CommandCodec {
         SET_DATE_LIMIT,
         SET_RANGE,
         ADVANCE_TIMESTAMP,
-        SET_STREAM
+        SET_STREAM,
+        SPLIT,
+        IMPORT,
+        FINISH_SPLIT
     }
 
     private static final Type[] TYPES = Type.values();
@@ -106,6 +110,15 @@ public final class CommandCodec {
                         .writeLong(advance.timestamp())
                         .writeLong(advance.wallMillis());
             case Command.SetStream stream -> writeSetStream(writeType(writer, Type.SET_STREAM), stream);
+            case Command.Split split -> {
+                split.childRange().writeTo(writeType(writer, Type.SPLIT).writeVarint(split.child()));
+                writer.writeLong(split.timestamp());
+                FieldCodec.writeList(writer, split.keySpaceIds(), ByteWriter::writeInt);
+                split.lastBatch().writeTo(writer);
+            }
+            case Command.Import entry -> entry.batch().writeTo(writeType(writer, Type.IMPORT));
+            case Command.FinishSplit finish ->
+                writeType(writer, Type.FINISH_SPLIT).writeVarint(finish.child());
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Command.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Command.SetRange entry -> entry.range().writeTo(writeType(writer, Type.SET_RANGE));
@@ -247,6 +260,15 @@ public final class CommandCodec {
                 reader.readEnum(StreamView.values()),
                 reader.readBoolean(),
                 reader.readVarlong());
+    }
+
+    public static Command.Split readSplit(ByteReader body) {
+        return new Command.Split(
+                body.readVarint(),
+                HashRange.readFrom(body),
+                body.readLong(),
+                FieldCodec.readList(body, ByteReader::readInt),
+                SplitBatch.readFrom(body));
     }
 
     public static Command.Fence readFence(ByteReader body) {

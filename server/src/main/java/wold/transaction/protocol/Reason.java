@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Reason(Code code, byte @Nullable [] detail, long keyLocator) {
     public static final Reason NONE = new Reason(Code.NONE, null);
+    public static final Reason WRONG_SHARD = new Reason(Code.WRONG_SHARD, null);
     public static final Reason CONFLICT = new Reason(Code.CONFLICT, null);
     public static final Reason TABLE_DELETED = new Reason(Code.TABLE_DELETED, null);
     public static final Reason THROTTLED = new Reason(Code.THROTTLED, null);
@@ -35,6 +36,8 @@ public record Reason(Code code, byte @Nullable [] detail, long keyLocator) {
         INVALID,
         TABLE_DELETED,
         /** The action failed, and its old item or message exceeds the ledger's free capacity. */
-        THROTTLED
+        THROTTLED,
+        /** The participant does not own the key. Such a vote abandons its attempt. */
+        WRONG_SHARD
     }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.item.HashRange;
 import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.item.KeyLayout;
@@ -48,6 +49,15 @@ public sealed interface Request {
     }
 
     record DropTable(int tableId) implements Request {}
+
+    /** A request that goes to every data shard. The shard must have {@code range}, since a child would otherwise miss it. */
+    record Broadcast(HashRange range, Request request) implements Request {}
+
+    /** From the parent of a split to its child. Answered with Imported. */
+    record Import(SplitBatch batch) implements Request {}
+
+    /** Tells the child of a split that the parent's earlier attempts have ended. */
+    record FinishSplit() implements Request {}
 
     /** A command that the metadata group's leader passes to its node's control plane. */
     record ChangeMap(byte[] encodedRequest) implements Request {}

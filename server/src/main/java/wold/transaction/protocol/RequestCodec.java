@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
+import wold.item.HashRange;
 import wold.item.IndexCodec;
 import wold.item.IndexSchema;
 import wold.runtime.KeyRange;
@@ -31,7 +32,10 @@ final class RequestCodec {
         COLLECT_FINAL_VOTE,
         INSPECT,
         ESTIMATE_SIZE,
-        RESET_DATE_FLOOR
+        RESET_DATE_FLOOR,
+        BROADCAST,
+        IMPORT,
+        FINISH_SPLIT
     }
 
     private static final Type[] TYPES = Type.values();
@@ -72,6 +76,12 @@ final class RequestCodec {
                         .writeBoolean(isHidden)
                         .writeVarint(mapVersion);
             case Request.ChangeMap change -> writeType(writer, Type.CHANGE_MAP).writeBytes(change.encodedRequest());
+            case Request.Broadcast broadcast -> {
+                broadcast.range().writeTo(writeType(writer, Type.BROADCAST));
+                writeRequest(writer, broadcast.request());
+            }
+            case Request.Import(SplitBatch batch) -> batch.writeTo(writeType(writer, Type.IMPORT));
+            case Request.FinishSplit _ -> writeType(writer, Type.FINISH_SPLIT);
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.EstimateSize estimate ->
                 writeType(writer, Type.ESTIMATE_SIZE)
@@ -126,6 +136,9 @@ final class RequestCodec {
             case SET_TABLE_HIDDEN ->
                 new Request.SetTableHidden(reader.readVarint(), reader.readBoolean(), reader.readVarlong());
             case CHANGE_MAP -> new Request.ChangeMap(reader.readBytes());
+            case BROADCAST -> new Request.Broadcast(HashRange.readFrom(reader), readRequest(reader));
+            case IMPORT -> new Request.Import(SplitBatch.readFrom(reader));
+            case FINISH_SPLIT -> new Request.FinishSplit();
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case ESTIMATE_SIZE -> new Request.EstimateSize(reader.readVarint(), reader.readVarint());
             case RESET_DATE_FLOOR -> new Request.ResetDateFloor(reader.readLong());

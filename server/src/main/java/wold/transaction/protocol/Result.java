@@ -143,6 +143,17 @@ public sealed interface Result {
      */
     record Sizes(List<Integer> byteCounts) implements Result {}
 
+    /** Between nodes only: the state of a split's child after a {@link SplitBatch}. */
+    enum Imported implements Result {
+        APPLIED,
+        /** Rows of an earlier session remain, so the opening batch must be repeated. */
+        CLEARING,
+        /** The child has another session, or lacks an earlier batch. */
+        REJECTED,
+        /** The child has its range. */
+        ACTIVE
+    }
+
     /** Why a request was refused. */
     enum Cause {
         /** A decision of {@link wold.load.AdmissionPolicy}. */

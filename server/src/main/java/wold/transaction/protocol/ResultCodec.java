@@ -31,7 +31,8 @@ final class ResultCodec {
         WRITTEN_WITH_UNITS,
         COMMITTED_WITH_UNITS,
         TABLE_SIZE,
-        DUPLICATE
+        DUPLICATE,
+        IMPORTED
     }
 
     private static final Type[] TYPES = Type.values();
@@ -49,6 +50,7 @@ final class ResultCodec {
                 FieldCodec.writeReasons(
                         writeType(writer, Type.CANCELLED).writeVarint(cancelled.retryAfterMillis() + 1L),
                         cancelled.reasons());
+            case Result.Imported imported -> writeType(writer, Type.IMPORTED).writeByte(imported.ordinal());
             case Result.Revoked _ -> writeType(writer, Type.REVOKED);
             case Result.Mismatch mismatch -> writeType(writer, Type.MISMATCH).writeBoolean(mismatch.isLegacyRecord());
             case Result.Duplicate duplicate ->
@@ -108,6 +110,7 @@ final class ResultCodec {
                 int retryAfterMillis = reader.readVarint() - 1;
                 yield new Result.Cancelled(FieldCodec.readReasons(reader), retryAfterMillis);
             }
+            case IMPORTED -> reader.readEnum(Result.Imported.values());
             case REVOKED -> new Result.Revoked();
             case MISMATCH -> new Result.Mismatch(reader.readBoolean());
             case DUPLICATE -> new Result.Duplicate(reader.readBoolean(), reader.readBoolean());

@@ -116,7 +116,12 @@ final class ShardRead {
         });
     }
 
+    /** Also refuses a read whose keys a split has taken since its arrival. */
     boolean hasExpired() {
+        if (!leader.ownsSelection(selection)) {
+            leader.refuseForeignRequest(caller);
+            return true;
+        }
         return !leader.isServing() || context.timers().getNowMillis() > caller.deadlineMillis();
     }
 

@@ -167,7 +167,11 @@ public final class ShardReader {
         CollectedRead read = collectedReads.findRead(validate.readId(), validate.collectedAt());
         boolean valid = validate.ignoresWrites()
                 ? validate.collectedAt().term() == leader.term
-                : read != null && (read.validated || !(hasNewMark(leader, read) || hasDroppedTable(leader, read)));
+                : read != null
+                        && (read.validated
+                                || !(hasNewMark(leader, read)
+                                        || hasDroppedTable(leader, read)
+                                        || !leader.ownsSelection(read.selection)));
         if (valid) {
             if (read != null) {
                 collectedReads.recordValidation(read);

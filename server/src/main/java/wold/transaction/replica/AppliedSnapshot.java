@@ -1,6 +1,7 @@
 package wold.transaction.replica;
 
 import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
 import wold.transaction.protocol.SnapshotState;
@@ -51,6 +52,15 @@ public final class AppliedSnapshot {
         store.put(STATE_KEY, value);
         if (!state.isOpen()) {
             discardBeforeImages();
+        }
+    }
+
+    /** Adopts the closed snapshot of a split's parent, unless a reset has set a later epoch. */
+    void inheritState(SnapshotState inherited) {
+        if (inherited.epoch() > state.epoch()) {
+            var writer = new ByteWriter(64);
+            inherited.writeTo(writer);
+            applyState(new ByteReader(writer.toByteArray()));
         }
     }
 

@@ -33,6 +33,7 @@ import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
 import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
@@ -49,7 +50,9 @@ public final class ShardLeader extends LeaderLog {
     public final LeaderSnapshot snapshot;
     public final LeaderTimestamps timestamps;
     public final DateLimitWriter dateLimit;
-    public final HashRange range;
+
+    /** Only {@link #shrinkRange} changes it. */
+    public HashRange range;
     /** The attempts whose End is not yet appended. */
     public final SweepList<Attempt> attempts = new SweepList<>();
     /** The votes that are not yet dropped, and the votes and plain writes whose items the store lacks. */
@@ -80,9 +83,9 @@ public final class ShardLeader extends LeaderLog {
     private final HiddenTables hiddenTables = new HiddenTables();
     private final StreamStates streams = new StreamStates();
     private final Consumer<ShardLeader> scheduleSweep;
-    // Copies of the bounds of range, which save a cache miss for each message.
+    // Copies of the bounds of range, which save a cache miss for each message. A drain lowers endHash.
     private final long startHash;
-    private final long endHash;
+    private long endHash;
     private long minMapVersion;
     private long highestFenceTerm;
     private int highestDroppedTableId;
@@ -158,6 +161,42 @@ public final class ShardLeader extends LeaderLog {
     public boolean ownsKey(byte[] key) {
         long prefix = KeyLayout.getPrefix(key);
         return KeyLayout.isMetadataPrefix(prefix) ? range.equals(HashRange.EMPTY) : ownsHash((int) prefix);
+    }
+
+    public boolean ownsSelection(Request.Selection selection) {
+        if (selection instanceof Request.Range page) {
+            return new HashRange(startHash, endHash).containsKeys(page.range());
+        }
+        List<byte[]> keys = ((Request.Keys) selection).keys();
+        for (int index = 0; index < keys.size(); index++) {
+            if (!ownsKey(keys.get(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public void refuseForeignRequest(Caller caller) {
+        sendReply(caller, new Result.Refused(Result.Cause.WRONG_SHARD));
+    }
+
+    /** Returns whether the request was refused. A split can take its token while it waits. */
+    public boolean refuseForeignToken(Caller caller, Digest token) {
+        boolean isForeign = !ownsToken(token);
+        if (isForeign) {
+            refuseForeignRequest(caller);
+        }
+        return isForeign;
+    }
+
+    /** Serves only the hashes of {@link #range} below {@code newEndHash}, until the next call or the end of the term. */
+    public void limitServedHashes(long newEndHash) {
+        endHash = Math.min(newEndHash, range.end());
+    }
+
+    public void shrinkRange(long newEndHash) {
+        range = new HashRange(range.start(), newEndHash);
+        limitServedHashes(newEndHash);
     }
 
     private boolean ownsHash(int hash) {

@@ -3,6 +3,7 @@ package wold.transaction.replica;
 import static wold.time.TimestampClock.NO_TIMESTAMP;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.FieldCodec;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Position;
+import wold.transaction.protocol.SnapshotState;
+import wold.transaction.protocol.SplitBatch;
 
 /** A shard's state after its committed commands, the same on every replica. */
 public final class ShardState {
@@ -62,6 +65,7 @@ public final class ShardState {
     private int voteCount;
     private long decidedIndex;
     private long resolvedIndex;
+    private @Nullable Consumer<ItemChange> changeListener;
     private boolean closed;
     private long prefetchedIndex;
     /** Keeps the compiler from removing the prefetching reads. */
@@ -74,7 +78,7 @@ public final class ShardState {
         this.store = store;
         this.ledger = ledger;
         snapshot = new AppliedSnapshot(store);
-        range = new AppliedRange(store);
+        range = new AppliedRange(store, ledger);
         streams = new AppliedStreams(store, this::computeResolvedTimestamp);
     }
 
@@ -93,6 +97,15 @@ public final class ShardState {
     /** Returns null until the entry of the first leader with data format 4 is applied. */
     public @Nullable HashRange getRange() {
         return range.getRange();
+    }
+
+    public AppliedRange getSplits() {
+        return range;
+    }
+
+    /** {@code newListener} gets each item change that is applied from now on. */
+    public void setChangeListener(@Nullable Consumer<ItemChange> newListener) {
+        changeListener = newListener;
     }
 
     public AppliedStreams getStreams() {
@@ -253,7 +266,17 @@ public final class ShardState {
                 streams.getStates().applyCommand(stream);
                 timestamps.advanceTo(stream.timestamp());
             }
-            case SET_RANGE -> range.applyRange(command);
+            case SET_RANGE -> range.applyRange(HashRange.readFrom(command));
+            case SPLIT -> applySplit(index, CommandCodec.readSplit(command));
+            case IMPORT -> applyImport(SplitBatch.readFrom(command));
+            case FINISH_SPLIT -> {
+                int child = command.readVarint();
+                if (child == shard) {
+                    range.finishAsChild();
+                } else {
+                    range.finishAsParent(child);
+                }
+            }
             case SET_SNAPSHOT -> snapshot.applyState(command);
         }
     }
@@ -274,6 +297,12 @@ public final class ShardState {
                 .writeVarint(ledger.getHeadOffset())
                 .writeVarint(ledger.getClockMillis());
         FieldCodec.writeList(writer, entries.listEntries(), ShardState::writeEntry);
+        writeInheritedState(writer);
+        store.put(STATE_KEY, writer.toByteArray());
+    }
+
+    /** Writes the part of the state that the child of a split starts with. */
+    private void writeInheritedState(ByteWriter writer) {
         writer.writeVarint(fenceTermsByShard.size());
         fenceTermsByShard.forEachLong((shard, term) -> writer.writeVarint(shard).writeVarint(term));
         writer.writeVarint(droppedTableIds.size());
@@ -282,15 +311,10 @@ public final class ShardState {
         timestamps.writeState(writer);
         FieldCodec.writeList(writer, hiddenTables.listCommands(), CommandCodec::writeSetTableHidden);
         streams.writeState(writer);
-        store.put(STATE_KEY, writer.toByteArray());
     }
 
     public void loadState(Runnable onLoaded) {
-        range.loadRange(() -> {
-            if (!closed) {
-                snapshot.loadState(() -> loadStateRow(onLoaded));
-            }
-        });
+        range.loadRange(() -> closed, () -> snapshot.loadState(() -> loadStateRow(onLoaded)));
     }
 
     private void loadStateRow(Runnable onLoaded) {
@@ -325,19 +349,57 @@ public final class ShardState {
             retainEntry(term, index, reader.readLong(), new ByteReader(reader.readBytes()), index);
         }
         entries.endBatch();
+        readInheritedState(reader, version);
+        ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
+    }
+
+    private void readInheritedState(ByteReader reader, int version) {
         for (int count = reader.readCount(); count > 0; count--) {
             fenceTermsByShard.put(reader.readVarint(), reader.readVarlong());
         }
         for (int count = reader.readCount(); count > 0; count--) {
             dropTable(reader.readVarint());
         }
-        minMapVersion = version == MIN_FORMAT_VERSION ? 0 : reader.readVarlong();
+        minMapVersion = Math.max(minMapVersion, version == MIN_FORMAT_VERSION ? 0 : reader.readVarlong());
         if (version >= FIRST_VERSION_WITH_TIMESTAMPS) {
             timestamps.readState(reader);
             FieldCodec.readList(reader, CommandCodec::readSetTableHidden).forEach(hiddenTables::applyCommand);
             streams.readState(reader);
         }
-        ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);
+    }
+
+    private void applySplit(long index, Command.Split split) {
+        // No row of stream records spans a split.
+        streams.finishRows();
+        timestamps.advanceTo(split.timestamp());
+
+        var inherited = new ByteWriter(256);
+        split.childRange().writeTo(inherited);
+        writeInheritedState(inherited);
+        SnapshotState snapshotState = snapshot.getState();
+        snapshotState.withPhase(snapshotState.phase(), 0).writeTo(inherited);
+        ledger.writeClocks(inherited);
+        range.applySplit(split, index, inherited.toByteArray());
+    }
+
+    private void applyImport(SplitBatch batch) {
+        if (!range.acceptBatch(batch)) {
+            return;
+        }
+        // A deletion must also reach the rows of a table that a reset has dropped.
+        ItemChange.installAll(new ByteReader(batch.changes()), store, new IntHashSet());
+        if (batch.ledger().length > 0) {
+            ledger.importRecords(new ByteReader(batch.ledger()));
+        }
+
+        var inherited = new ByteReader(batch.inheritedState());
+        if (inherited.hasRemaining()) {
+            range.applyRange(HashRange.readFrom(inherited));
+            readInheritedState(inherited, FORMAT_VERSION);
+            streams.resetPositions();
+            snapshot.inheritState(SnapshotState.readFrom(inherited));
+            ledger.importRecords(inherited);
+        }
     }
 
     private void retainEntry(long term, long index, long tag, ByteReader body, long batchEndIndex) {
@@ -388,10 +450,13 @@ public final class ShardState {
         int offset = changes.getPosition();
         int length = changes.getRemaining();
         boolean hasCapture = ItemChange.installAll(changes, store, droppedTableIds);
-        if (!hasCapture && (listener == null || length == 0)) {
+        if (!hasCapture && ((listener == null && changeListener == null) || length == 0)) {
             return;
         }
         List<ItemChange> decoded = ItemChange.decodeAll(changes.wrap(changes.getArray(), offset, length));
+        if (changeListener != null) {
+            decoded.forEach(changeListener);
+        }
         long wallMillis = timestamps.getWallMillis(timestamp);
         Position id = attempt == null ? new Position(shard, term, index) : attempt;
         streams.appendRecords(

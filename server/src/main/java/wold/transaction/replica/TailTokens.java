@@ -56,7 +56,12 @@ public final class TailTokens {
     public @Nullable LedgerEntry findEntry(ShardLeader leader, Digest token) {
         UnappliedRecord unapplied = findUnapplied(leader, token);
         LedgerEntry entry = unapplied != null ? unapplied.entry : leader.ledger.findEntry(token);
-        return entry != null && entry.origin().isUnsigned() && isExpired(leader, entry) ? null : entry;
+        return entry != null
+                        && entry.origin().isUnsigned()
+                        && isExpired(leader, entry)
+                        && !leader.ledger.isExpirySuspended()
+                ? null
+                : entry;
     }
 
     private static boolean isExpired(ShardLeader leader, LedgerEntry entry) {

@@ -97,7 +97,7 @@ public final class StreamHost implements MessageHandler {
                 replica,
                 deadlineMillis,
                 () -> sendReply.accept(new StreamResult.Changed(
-                        changeTimestamp, leader.state.getTimestamps().getLastTimestamp())));
+                        changeTimestamp, leader.state.getTimestamps().getLastTimestamp(), leader.range)));
     }
 
     /** Runs {@code action} once the leader has applied the writes and votes of its current tail, unless its term or the deadline ends first. */

@@ -20,6 +20,7 @@ import wold.transaction.changelog.StreamResult;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.read.ScanQueue;
+import wold.transaction.replica.AppliedRange;
 import wold.transaction.replica.AppliedTimestamps;
 import wold.transaction.replica.ShardState;
 
@@ -75,6 +76,7 @@ final class StreamReader {
         RecordPosition lastPosition = state.getStreams().getLastPosition(read.streamId());
         boolean hasRecords = lastPosition.isAfter(read.cursor().position());
         if (stream == null
+                || state.getRange() == null
                 || read.mapVersion() < state.getMinMapVersion()
                 || (!hasRecords && isLaggingFollower(replica))) {
             sendReply.accept(new StreamResult.Unavailable(replica.getLeaderId()));
@@ -82,13 +84,17 @@ final class StreamReader {
         }
         long endTimestamp = stream.isOpen() ? Long.MAX_VALUE : stream.timestamp();
         long resolvedTimestamp = Math.min(state.computeResolvedTimestamp(), endTimestamp);
+        List<Long> splitTimestamps = state.getSplits().getPastSplits().stream()
+                .map(AppliedRange.PastSplit::timestamp)
+                .toList();
         Consumer<List<Row>> sendRows = rows -> {
             rows.forEach(row -> backgroundQueue.chargeBytes(row.value().length));
             sendReply.accept(new StreamResult.Rows(
                     rows.stream().map(Row::value).toList(),
                     lastPosition,
                     resolvedTimestamp,
-                    resolvedTimestamp == endTimestamp));
+                    resolvedTimestamp == endTimestamp,
+                    splitTimestamps));
         };
         if (!hasRecords || read.maxBytes() == 0) {
             sendRows.accept(List.of());

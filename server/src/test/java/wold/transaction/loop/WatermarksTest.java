@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class WatermarksTest {
-    private final Watermarks watermarks = new Watermarks(2);
+    private final Watermarks watermarks = new Watermarks();
 
     @Test
     void commitConfirmsOnlyEarlierEntriesOfItsOwnShardAndTerm() {

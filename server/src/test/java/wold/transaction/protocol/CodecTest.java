@@ -214,6 +214,9 @@ class CodecTest {
 
     private static Command readCommand(ByteReader reader) {
         return switch (CommandCodec.readType(reader)) {
+            case SPLIT -> CommandCodec.readSplit(reader);
+            case IMPORT -> new Command.Import(SplitBatch.readFrom(reader));
+            case FINISH_SPLIT -> new Command.FinishSplit(reader.readVarint());
             case SET_STREAM -> CommandCodec.readSetStream(reader);
             case BEGIN -> CommandCodec.readBegin(reader);
             case DECISION -> CommandCodec.readDecision(reader);

@@ -60,7 +60,7 @@ public final class MoveDiskLossFault {
 
     /** Returns whether a leader has a simple configuration, while a replica in {@code site} has the joint one. */
     private static boolean isLeavingJointConfiguration(SimulatedCluster cluster, ClusterInspector inspector, int site) {
-        for (int shard = 0; shard <= cluster.settings.shardCount(); shard++) {
+        for (int shard = 0; shard < SplitDriver.findNewestRanges(cluster).getGroupCount(); shard++) {
             List<ClusterInspector.Replica> replicas = inspector.listReplicas(shard);
             if (replicas.stream().anyMatch(replica -> replica.status().isServing() && !isJoint(replica.status()))
                     && replicas.stream()

@@ -1,6 +1,7 @@
 package wold.simulation.fault;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -8,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import wold.item.HashRange;
 import wold.item.ShardRanges;
+import wold.routing.Topology;
 import wold.simulation.Scheduler;
 import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulatedLoop;
@@ -41,10 +43,22 @@ public final class RandomRanges {
     }
 
     public static void setRanges(SimulatedLoop loop, ShardRanges ranges) {
-        loop.execute(() -> loop.getNodeLoop()
-                .getRouter()
-                .setTopology(
-                        loop.getNodeLoop().getMembership().getMap().topology().withRanges(ranges)));
+        loop.execute(() -> {
+            Topology current = loop.getNodeLoop().getMembership().getMap().topology();
+            // The table also lacks the children of all splits.
+            int groupCount = ranges.getGroupCount();
+            loop.getNodeLoop()
+                    .getRouter()
+                    .setTopology(new Topology(
+                            ranges,
+                            current.getSiteEntries(),
+                            current.getNodes(),
+                            Arrays.copyOf(current.copyReplicas(), groupCount),
+                            current.getMoves().stream()
+                                    .filter(move -> move.shard() < groupCount)
+                                    .toList(),
+                            current.getLeaderPlacement()));
+        });
     }
 
     private ShardRanges drawRanges(int shardCount, int metadataShard) {

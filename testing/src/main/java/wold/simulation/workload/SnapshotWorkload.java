@@ -13,6 +13,7 @@ import wold.history.Event;
 import wold.history.ItemState;
 import wold.item.Digest;
 import wold.item.KeySchema;
+import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
 import wold.simulation.ItemModel;
@@ -20,6 +21,7 @@ import wold.simulation.RecordingClient;
 import wold.simulation.Scheduler;
 import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulationFailure;
+import wold.simulation.fault.SplitDriver;
 import wold.transaction.backup.SnapshotClient;
 import wold.transaction.backup.SnapshotResult;
 import wold.transaction.backup.SnapshotResult.Failure;
@@ -86,12 +88,13 @@ public final class SnapshotWorkload {
     private final class Backup {
         private final Digest token = RecordingClient.computeDigest("snapshot-" + ++backupCount);
         private final long startNanos = scheduler.getNanos();
-        private final int shardCount = cluster.settings.shardCount();
+        private ShardRanges ranges = cluster.ranges;
         private final Map<String, ItemState> states = new LinkedHashMap<>();
         private final int leaseMillis;
         private final Consumer<Boolean> onEnd;
         private long createdNanos;
         private int epoch;
+        private ShardRanges creatorRanges = cluster.ranges;
 
         /** {@code onEnd} gets whether every shard was read. */
         Backup(int leaseMillis, Consumer<Boolean> onEnd) {
@@ -100,19 +103,25 @@ public final class SnapshotWorkload {
         }
 
         void createSnapshot() {
-            repeatCall((snapshots, answer) -> snapshots.createSnapshot(token, leaseMillis, answer), result -> {
-                if (result instanceof SnapshotResult.Created created) {
-                    createdNanos = scheduler.getNanos();
-                    epoch = created.epoch();
-                    readShard(0);
-                } else {
-                    abortSnapshot(result);
-                }
-            });
+            repeatCall(
+                    (snapshots, answer) -> snapshots.createSnapshot(token, leaseMillis, result -> {
+                        creatorRanges = SplitDriver.findNewestRanges(cluster);
+                        answer.accept(result);
+                    }),
+                    result -> {
+                        if (result instanceof SnapshotResult.Created created) {
+                            createdNanos = scheduler.getNanos();
+                            epoch = created.epoch();
+                            ranges = creatorRanges;
+                            readShard(0);
+                        } else {
+                            abortSnapshot(result);
+                        }
+                    });
         }
 
         private void readShard(int shard) {
-            if (shard == shardCount) {
+            if (shard == ranges.getDataShardCount()) {
                 client.model
                         .getNames(ItemModel.createTableRange(table.id()))
                         .values()
@@ -148,9 +157,7 @@ public final class SnapshotWorkload {
         }
 
         private KeyRange createKeyRange(int ordinal) {
-            return cluster.ranges
-                    .getRange(cluster.ranges.getShardOfOrdinal(ordinal))
-                    .createKeyRange(table.id());
+            return ranges.getRange(ranges.getShardOfOrdinal(ordinal)).createKeyRange(table.id());
         }
 
         private void addItem(KeyRange range, byte[] item) {
@@ -168,7 +175,7 @@ public final class SnapshotWorkload {
             }
             scheduler.recordEvent("snapshot." + cause, epoch);
             repeatCall(
-                    (snapshots, answer) -> snapshots.releaseShards(token, 0, shardCount, answer),
+                    (snapshots, answer) -> snapshots.releaseShards(token, 0, snapshots.getShardCount(), answer),
                     _ -> onEnd.accept(false));
         }
     }

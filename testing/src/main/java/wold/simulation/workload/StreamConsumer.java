@@ -65,7 +65,8 @@ public final class StreamConsumer {
     public List<JsonNode> drainStream() {
         long highestTimestamp = cluster.timestamps.getHighestTimestamp();
         addShards(describeStream());
-        for (Shard shard : shards) {
+        for (int index = 0; index < shards.size(); index++) {
+            Shard shard = shards.get(index);
             long deadlineNanos = scheduler.getNanos() + SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
             while (!shard.isEnded && shard.resolvedTimestamp < highestTimestamp) {
                 int recordCount = records.size();
@@ -77,6 +78,9 @@ public final class StreamConsumer {
                 }
                 scheduler.runFor(recordCount == records.size() ? 100 * Scheduler.MILLISECOND : 0);
             }
+            if (shard.isEnded) {
+                addShards(describeStream());
+            }
         }
         return records;
     }
@@ -86,10 +90,19 @@ public final class StreamConsumer {
     }
 
     private void addShards(JsonNode description) {
-        if (shards.isEmpty()) {
-            description
-                    .path("Shards")
-                    .forEach(shard -> shards.add(new Shard(shard.path("ShardId").asString())));
+        List<String> listedIds = description.path("Shards").findValuesAsString("ShardId");
+        for (JsonNode listed : description.path("Shards")) {
+            var shard = new Shard(listed.path("ShardId").asString());
+            String parentId = listed.path("ParentShardId").asString("");
+            Shard parent = shards.stream()
+                    .filter(other -> other.id.equals(parentId) && other.isEnded)
+                    .findFirst()
+                    .orElse(null);
+            if ((parent != null || !listedIds.contains(parentId))
+                    && shards.stream().noneMatch(other -> other.id.equals(shard.id))) {
+                shard.resolvedTimestamp = parent == null ? 0 : parent.resolvedTimestamp;
+                shards.add(shard);
+            }
         }
     }
 

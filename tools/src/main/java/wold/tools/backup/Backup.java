@@ -65,16 +65,14 @@ final class Backup {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         ClusterReport placement = cluster.describeCluster();
         var throttle = new Throttle(Objects.requireNonNullElse(options.maxMibPerSecond, computeDefaultRate(placement)));
-        int[] shards = IntStream.range(0, placement.createRangeTable().getDataShardCount())
-                .filter(shard -> shard % options.workerCount == options.workerIndex)
-                .toArray();
         List<TableSchema> earlierTables = fetchSchemas();
         boolean precedesSnapshot = options.workerCount == 1 || !SnapshotLease.hasCut(cluster, snapshotToken);
         directory.createDirectories(List.of());
         var shutdownHook = new Thread(this::abortSnapshot);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try (var lease = SnapshotLease.createSnapshot(cluster, snapshotToken, options.leaseSeconds, log);
-                var progress = new ProgressReporter(log, "shards", shards.length)) {
+                var progress = new ProgressReporter(log, "shards", selectShards(lease).length)) {
+            int[] shards = selectShards(lease);
             Instant snapshotTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
             // A table that was created just before the snapshot can hold a part of a transaction.
             List<TableSchema> tables = fetchSchemas();
@@ -122,6 +120,12 @@ final class Backup {
         } finally {
             removeShutdownHook(shutdownHook);
         }
+    }
+
+    private int[] selectShards(SnapshotLease lease) {
+        return IntStream.range(0, lease.getShardCount())
+                .filter(shard -> shard % options.workerCount == options.workerIndex)
+                .toArray();
     }
 
     private double computeDefaultRate(ClusterReport placement) {

@@ -65,10 +65,11 @@ final class ShardExporter {
     Optional<DataFile> exportShard(String tableName, int shard) {
         // A node reads from its own site's replica, so a follower's node reads from its own store.
         List<ClusterFile.Node> followers = cluster.getNodes().stream()
-                .filter(node -> placement
-                        .followerIds()
-                        .get(ranges.getShardOfOrdinal(shard))
-                        .contains(node.id()))
+                .filter(node -> shard >= ranges.getDataShardCount()
+                        || placement
+                                .followerIds()
+                                .get(ranges.getShardOfOrdinal(shard))
+                                .contains(node.id()))
                 .toList();
         Map<String, Object> request = new HashMap<>(Map.of(
                 "Epoch", lease.getEpoch(), "Nonce", lease.getNonce(shard), "TableName", tableName, "Shard", shard));

@@ -233,13 +233,15 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                     .orElse("No node answers.");
         }
         int groupCount = placement.preferredLeaderIds().size();
+        int splitCount = placement.createRangeTable().listUnfinishedSplits().size();
         return "%d of %d shards (the metadata group included) serve, %d at their preferred leader. Leader site: %s. Replicas moving: %d."
-                .formatted(
-                        groupCount - listLeaderlessShards(placement).size(),
-                        groupCount,
-                        countPreferredLeaders(placement),
-                        placement.leaderSites().getFirst(),
-                        placement.moveCount());
+                        .formatted(
+                                groupCount - listLeaderlessShards(placement).size(),
+                                groupCount,
+                                countPreferredLeaders(placement),
+                                placement.leaderSites().getFirst(),
+                                placement.moveCount())
+                + (splitCount == 0 ? "" : " Shards splitting: " + splitCount + ".");
     }
 
     /** Returns one line for each group of shards that wait for the same reason. */

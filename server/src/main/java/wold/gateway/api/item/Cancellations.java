@@ -75,7 +75,7 @@ final class Cancellations {
             case CONDITION_FAILED -> ApiError.CONDITIONAL_CHECK_FAILED;
             case CONFLICT, NONE -> ApiError.TRANSACTION_CONFLICT;
             case INVALID -> ApiError.VALIDATION;
-            case THROTTLED -> ApiError.THROTTLING;
+            case THROTTLED, WRONG_SHARD -> ApiError.THROTTLING;
             case TABLE_DELETED -> ApiError.RESOURCE_NOT_FOUND;
         };
         return error.toResponse(
@@ -126,7 +126,7 @@ final class Cancellations {
     private static String getCodeName(Reason reason) {
         return switch (reason.code()) {
             case NONE -> "None";
-            case THROTTLED -> "ThrottlingError";
+            case THROTTLED, WRONG_SHARD -> "ThrottlingError";
             case CONDITION_FAILED -> "ConditionalCheckFailed";
             case CONFLICT -> "TransactionConflict";
             case INVALID, TABLE_DELETED -> "ValidationError";
@@ -138,6 +138,7 @@ final class Cancellations {
         return switch (reason.code()) {
             case CONDITION_FAILED -> CONDITION_FAILED;
             case CONFLICT, NONE -> CONFLICT;
+            case WRONG_SHARD -> "The item has moved to another shard";
             case THROTTLED -> Refusal.OUTCOME_STORAGE.getMessage();
             case INVALID -> detail == null ? "The update is invalid" : new String(detail, UTF_8);
             case TABLE_DELETED -> "The table was deleted";

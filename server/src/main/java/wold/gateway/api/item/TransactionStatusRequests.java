@@ -92,6 +92,7 @@ public final class TransactionStatusRequests {
                     Result.Page _,
                     Result.Versions _,
                     Result.Sizes _,
+                    Result.Imported _,
                     Result.TableSize _,
                     Result.Votes _ -> call.handleFailure(result);
         }

@@ -1,7 +1,10 @@
 package wold.gateway.api.stream;
 
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -9,6 +12,7 @@ import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
+import wold.item.ShardRanges;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.transaction.changelog.RecordPosition;
@@ -24,7 +28,7 @@ public final class DescribeStreamRequest implements Runnable {
     private final Predicate<StreamDefinition> isRequested;
     private String startShardId = "";
     private int limit = Integer.MAX_VALUE;
-    private boolean listsChildren;
+    private @Nullable String requestedParentId;
 
     public DescribeStreamRequest(Call call) {
         this.call = call;
@@ -66,8 +70,7 @@ public final class DescribeStreamRequest implements Runnable {
             }
         }
         Parameters.require(type, "ShardFilter.Type");
-        Parameters.require(parentId, "ShardFilter.ShardId");
-        listsChildren = true;
+        requestedParentId = Parameters.require(parentId, "ShardFilter.ShardId");
     }
 
     private void writeDescription(JsonGenerator json, StreamDefinition stream) {
@@ -95,33 +98,43 @@ public final class DescribeStreamRequest implements Runnable {
         json.writeEndObject();
     }
 
-    /** A shard lasts as long as its stream, so none has a child. */
     private void writeShards(JsonGenerator json, StreamDefinition stream) {
-        List<String> shardIds = listsChildren || stream.state() == StreamDefinition.State.ENABLING
-                ? List.of()
-                : call.getContext()
-                        .database()
-                        .getRanges()
-                        .streamDataShards()
-                        .sorted()
-                        .mapToObj(shard -> StreamNames.formatShardId(stream, shard))
-                        .filter(shardId -> shardId.compareTo(startShardId) > 0)
-                        .toList();
+        ShardRanges ranges = call.getContext().database().getRanges();
+        var parents = StreamShard.listLineage(ranges);
+        Function<StreamShard, String> formatId = shard -> StreamNames.formatShardId(stream, shard.encodeNumber());
+        List<StreamShard> shards = parents.keySet().stream()
+                .filter(shard -> stream.state() != StreamDefinition.State.ENABLING
+                        && formatId.apply(shard).compareTo(startShardId) > 0)
+                .filter(shard -> requestedParentId == null
+                        || parents.getOrDefault(shard, Optional.empty())
+                                .map(formatId)
+                                .equals(Optional.of(requestedParentId)))
+                .sorted(Comparator.comparingInt(StreamShard::encodeNumber))
+                .toList();
         json.writeArrayPropertyStart("Shards");
-        for (String shardId : shardIds.subList(0, Math.min(limit, shardIds.size()))) {
-            json.writeStartObject()
-                    .writeStringProperty("ShardId", shardId)
-                    .writeObjectPropertyStart("SequenceNumberRange")
+        for (StreamShard shard : shards.subList(0, Math.min(limit, shards.size()))) {
+            json.writeStartObject().writeStringProperty("ShardId", formatId.apply(shard));
+            parents.getOrDefault(shard, Optional.empty())
+                    .ifPresent(parent -> json.writeStringProperty("ParentShardId", formatId.apply(parent)));
+            List<Long> splitTimestamps = shard.listSplitTimestamps(ranges);
+            long startTimestamp = shard.splitCount() == 0 ? 0 : splitTimestamps.get(shard.splitCount() - 1);
+            json.writeObjectPropertyStart("SequenceNumberRange")
                     .writeStringProperty(
-                            "StartingSequenceNumber", StreamNames.formatSequenceNumber(RecordPosition.START));
-            if (stream.state() == StreamDefinition.State.DISABLED) {
+                            "StartingSequenceNumber",
+                            StreamNames.formatSequenceNumber(new RecordPosition(startTimestamp, 0)));
+            if (shard.splitCount() < splitTimestamps.size()) {
+                json.writeStringProperty(
+                        "EndingSequenceNumber",
+                        StreamNames.formatSequenceNumber(
+                                new RecordPosition(splitTimestamps.get(shard.splitCount()), 0)));
+            } else if (stream.state() == StreamDefinition.State.DISABLED) {
                 json.writeStringProperty("EndingSequenceNumber", StreamNames.formatEndingSequenceNumber(stream));
             }
             json.writeEndObject().writeEndObject();
         }
         json.writeEndArray();
-        if (shardIds.size() > limit) {
-            json.writeStringProperty("LastEvaluatedShardId", shardIds.get(limit - 1));
+        if (shards.size() > limit) {
+            json.writeStringProperty("LastEvaluatedShardId", formatId.apply(shards.get(limit - 1)));
         }
     }
 

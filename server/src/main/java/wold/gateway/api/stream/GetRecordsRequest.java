@@ -6,7 +6,6 @@ import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
-import wold.item.ShardRanges;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.transaction.changelog.RecordPage;
@@ -43,13 +42,12 @@ public final class GetRecordsRequest implements Runnable {
         if (iterator.isExpired(getTimestamp())) {
             throw new ApiException(ApiError.EXPIRED_ITERATOR, "The provided iterator exceeds the maximum age allowed");
         }
-        ShardRanges ranges = call.getContext().database().getRanges();
+
         stream = call.getContext()
                 .catalog()
                 .getStreams()
                 .findStream(iterator.streamId())
-                .filter(found -> found.creationMillis() == iterator.creationMillis()
-                        && iterator.shard() < ranges.getGroupCount())
+                .filter(found -> found.creationMillis() == iterator.creationMillis())
                 .orElseThrow(GetShardIteratorRequest::createMissingStreamError);
         // Any key can present an iterator, so its table is checked like a named one.
         call.getContext().tables().resolveName(stream.table().name());
@@ -83,7 +81,10 @@ public final class GetRecordsRequest implements Runnable {
                 .writeStringProperty("ResolvedTimestamp", Long.toString(page.resolvedTimestamp()))
                 .writeBooleanProperty("HasMoreRecords", page.hasMore());
         // A shard ends only once DescribeStream reports that too.
-        if (!page.isLast() || stream.state() != StreamDefinition.State.DISABLED) {
+        if (!page.isLast()
+                || (stream.state() != StreamDefinition.State.DISABLED
+                        && !iterator.hasPublishedEnd(
+                                call.getContext().database().getRanges()))) {
             json.writeStringProperty(
                     "NextShardIterator",
                     iterator.withCursor(page.nextCursor(), getTimestamp()).formatText());

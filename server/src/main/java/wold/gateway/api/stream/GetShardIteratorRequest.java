@@ -6,6 +6,7 @@ import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
+import wold.item.ShardRanges;
 import wold.item.StreamDefinition;
 import wold.item.ValidationException;
 import wold.transaction.changelog.RecordPage;
@@ -63,10 +64,8 @@ public final class GetShardIteratorRequest implements Runnable {
                 .findFirst()
                 .orElseThrow(GetShardIteratorRequest::createMissingStreamError);
         Database database = call.getContext().database();
-        int shard = StreamNames.parseShardId(stream, database.getRanges(), shardId);
-        if (shard < 0) {
-            throw new ApiException(ApiError.RESOURCE_NOT_FOUND, "Requested resource not found: Shard does not exist");
-        }
+        int shard = StreamNames.parseShardId(stream, shardId);
+
         iterator = new ShardIterator(
                 stream.id(),
                 stream.creationMillis(),
@@ -81,6 +80,29 @@ public final class GetShardIteratorRequest implements Runnable {
 
     @Override
     public void run() {
+        if (isShardKnown()) {
+            createIterator();
+            return;
+        }
+        // Another node may have listed the child of a recent split.
+        call.refreshCatalog(() -> {
+            if (isShardKnown()) {
+                createIterator();
+            } else {
+                call.sendResponse(
+                        ApiError.RESOURCE_NOT_FOUND.toResponse("Requested resource not found: Shard does not exist"));
+            }
+        });
+    }
+
+    private boolean isShardKnown() {
+        ShardRanges ranges = call.getContext().database().getRanges();
+        StreamShard part = StreamShard.decodeNumber(iterator.shard());
+        return ranges.isDataShard(part.shard())
+                && part.splitCount() <= part.listSplitTimestamps(ranges).size();
+    }
+
+    private void createIterator() {
         switch (type) {
             case TRIM_HORIZON, AT_TIMESTAMP -> respondWithCursor(iterator.cursor());
             case LATEST -> iterator.readPage(call, 0, 0, page -> respondWithCursor(page.nextCursor()));

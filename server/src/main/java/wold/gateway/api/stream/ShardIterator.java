@@ -1,6 +1,7 @@
 package wold.gateway.api.stream;
 
 import java.util.Base64;
+import java.util.List;
 import java.util.function.Consumer;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -8,9 +9,11 @@ import wold.codec.DecodingException;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
 import wold.item.Digest;
+import wold.item.ShardRanges;
 import wold.item.ValidationException;
 import wold.time.TimestampClock;
 import wold.transaction.changelog.RecordPage;
+import wold.transaction.changelog.RecordPosition;
 import wold.transaction.changelog.StreamCursor;
 import wold.transaction.changelog.StreamRequest;
 import wold.transaction.changelog.StreamResult;
@@ -59,23 +62,43 @@ record ShardIterator(int streamId, long creationMillis, int shard, StreamCursor 
 
     /** Passes the next records to {@code onPage}, or responds with an error. */
     void readPage(Call call, int maxRecordCount, int maxBytes, Consumer<RecordPage> onPage) {
+        StreamShard part = StreamShard.decodeNumber(shard);
+        List<Long> publishedTimestamps =
+                part.listSplitTimestamps(call.getContext().database().getRanges());
+        if (part.splitCount() > publishedTimestamps.size()) {
+            call.sendResponse(
+                    ApiError.INTERNAL.toResponse("This node has not learned of the shard yet. Repeat the request"));
+            return;
+        }
+        var start = new RecordPosition(part.splitCount() == 0 ? 0 : publishedTimestamps.get(part.splitCount() - 1), 0);
+        StreamCursor from = start.isAfter(cursor.position())
+                ? new StreamCursor(start, cursor.skipsExpired(), cursor.minWallMillis())
+                : cursor;
+
         var request = new StreamRequest.Read(
-                streamId, cursor, maxBytes, call.getContext().catalog().getVersion());
-        call.getContext().database().getStreams().sendRequest(shard, request, result -> {
+                streamId, from, maxBytes, call.getContext().catalog().getVersion());
+        call.getContext().database().getStreams().sendRequest(part.shard(), request, result -> {
             if (!(result instanceof StreamResult.Rows rows)) {
                 // Consumers take ResourceNotFoundException or a missing iterator for the end of the shard.
                 call.sendResponse(ApiError.INTERNAL.toResponse(
                         "No current replica of shard " + shard + " has answered. Repeat the request"));
                 return;
             }
-            RecordPage page = RecordPage.decodeRows(rows, cursor, maxRecordCount);
+            RecordPage page = RecordPage.decodeRows(rows, from, maxRecordCount);
             if (page == null) {
                 call.sendResponse(ApiError.TRIMMED_DATA_ACCESS.toResponse(
                         "The operation attempted to read past the oldest stream record in a shard"));
+            } else if (part.splitCount() < rows.splitTimestamps().size()) {
+                onPage.accept(page.endBefore(rows.splitTimestamps().get(part.splitCount()), from));
             } else {
                 onPage.accept(page);
             }
         });
+    }
+
+    boolean hasPublishedEnd(ShardRanges ranges) {
+        StreamShard part = StreamShard.decodeNumber(shard);
+        return part.splitCount() < part.listSplitTimestamps(ranges).size();
     }
 
     ShardIterator withCursor(StreamCursor newCursor, long nowTimestamp) {

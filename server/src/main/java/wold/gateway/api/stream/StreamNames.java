@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import wold.gateway.api.Call;
-import wold.item.ShardRanges;
 import wold.item.StreamDefinition;
 import wold.item.ValidationException;
 import wold.transaction.changelog.RecordPosition;
@@ -54,16 +53,12 @@ public final class StreamNames {
         return String.format(Locale.ROOT, "shardId-%020d-%08x", stream.creationMillis(), shard);
     }
 
-    /** Returns -1 unless {@code shardId} names a shard of {@code stream}. */
-    static int parseShardId(StreamDefinition stream, ShardRanges ranges, String shardId) {
+    /** Returns -1 unless {@code shardId} is well-formed for {@code stream}. */
+    static int parseShardId(StreamDefinition stream, String shardId) {
         String digits = shardId.substring(shardId.lastIndexOf('-') + 1);
         int shard = digits.matches("0[0-9a-f]{7}") ? Integer.parseInt(digits, 16) : -1;
-        return shard >= 0
-                        && shard < ranges.getGroupCount()
-                        && ranges.isDataShard(shard)
-                        && formatShardId(stream, shard).equals(shardId)
-                ? shard
-                : -1;
+
+        return shard >= 0 && formatShardId(stream, shard).equals(shardId) ? shard : -1;
     }
 
     static String formatSequenceNumber(RecordPosition position) {

@@ -1,0 +1,66 @@
+package wold.placement;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import wold.item.HashRange;
+import wold.item.ShardRanges;
+import wold.item.ShardSplit;
+import wold.metadata.ClusterMap;
+import wold.metadata.ControlContext;
+import wold.metadata.MapChange;
+import wold.metadata.MapCommand;
+import wold.metadata.MapStatus;
+import wold.metadata.MetadataClient;
+import wold.placement.controller.SplitPlanner;
+import wold.routing.Topology;
+import wold.transaction.split.SplitMap;
+
+/** Sends and executes the map's commands for splits. */
+record SplitCommands(ControlContext context, MetadataClient metadata) implements SplitMap {
+    /** A replica of this size moves in about 90 s. */
+    private static final long MAX_SHARD_BYTES = 4L << 30;
+
+    /** About 5,000 purchases per second, which leaves a loop several shards to balance. */
+    private static final long MAX_ENTRIES_PER_SECOND = 30_000;
+
+    static MapChange.Outcome startSplit(ClusterMap map, MapCommand.StartSplit command, IntPredicate isLive) {
+        Topology topology = map.topology();
+        int shard = command.shard();
+        if (!topology.getRanges().isDataShard(shard)) {
+            return new MapChange.Outcome(map, MapStatus.NOT_FOUND);
+        }
+        // The first election of the child can need every voter.
+        if (!Arrays.stream(topology.getReplicas(shard)).allMatch(isLive)
+                || !SplitPlanner.canSplit(topology.getRanges(), shard)
+                || (command.measuredRange() != null
+                        && !command.measuredRange().equals(topology.getRanges().getRange(shard)))) {
+            return new MapChange.Outcome(map, MapStatus.LIMIT_EXCEEDED);
+        }
+        return MapChange.Outcome.accept(map.withTopology(
+                command.measuredRange() == null
+                        ? SplitPlanner.startSplit(topology, shard)
+                        : SplitPlanner.startAutomaticSplit(topology, shard)));
+    }
+
+    @Override
+    public ShardRanges getRanges() {
+        return context.getTopology().getRanges();
+    }
+
+    @Override
+    public void reportProgress(ShardSplit split, Consumer<Boolean> callback) {
+        metadata.sendCommand(
+                null,
+                new MapCommand.AdvanceSplit(split.child(), split.phase(), split.timestamp()),
+                result -> callback.accept(result.status() == MapStatus.OK));
+    }
+
+    @Override
+    public void reportUsage(int shard, HashRange range, long storedBytes, long entriesPerSecond) {
+        if (context.settings().splitsAutomatically()
+                && (storedBytes > MAX_SHARD_BYTES || entriesPerSecond > MAX_ENTRIES_PER_SECOND)) {
+            metadata.sendCommand(null, new MapCommand.StartSplit(shard, range), _ -> {});
+        }
+    }
+}

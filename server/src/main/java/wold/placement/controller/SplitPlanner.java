@@ -1,0 +1,78 @@
+package wold.placement.controller;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import wold.item.HashRange;
+import wold.item.ShardRanges;
+import wold.item.ShardSplit;
+import wold.metadata.MapCommand;
+import wold.routing.Topology;
+
+/** The rules for starting splits and recording their progress, as functions of the topology. */
+public final class SplitPlanner {
+    /** Bounds the size of the map, and the futile splits of a shard with one large or busy partition. */
+    public static final int MAX_SHARD_COUNT = 4096;
+
+    private static final long MIN_RANGE_LENGTH = HashRange.HASH_COUNT / MAX_SHARD_COUNT;
+
+    private SplitPlanner() {}
+
+    /** A shard takes part in one split at a time. */
+    public static boolean canSplit(ShardRanges ranges, int shard) {
+        return ranges.getGroupCount() <= MAX_SHARD_COUNT
+                && ranges.isDataShard(shard)
+                && ranges.getRange(shard).getLength() > MIN_RANGE_LENGTH
+                && ranges.listUnfinishedSplits().stream()
+                        .noneMatch(split -> split.parent() == shard || split.child() == shard);
+    }
+
+    /** The child starts on its parent's nodes, and is rebalanced like any shard. */
+    public static Topology startSplit(Topology topology, int shard) {
+        HashRange range = topology.getRanges().getRange(shard);
+        return topology.withSplit(new ShardSplit(
+                shard,
+                topology.getGroupCount(),
+                range.start() + range.getLength() / 2,
+                Arrays.stream(topology.getReplicas(shard)).boxed().toList(),
+                ShardSplit.Phase.COPYING,
+                0,
+                0));
+    }
+
+    /** Unlike an operator's split, it waits for moves, and for other splits of shards with the same preferred leader. */
+    public static Topology startAutomaticSplit(Topology topology, int shard) {
+        boolean isAllowed = canSplit(topology.getRanges(), shard)
+                && topology.getMoves().stream().noneMatch(move -> move.shard() == shard)
+                && topology.getRanges().listUnfinishedSplits().stream()
+                        .noneMatch(
+                                split -> topology.getCandidates(split.parent())[0] == topology.getCandidates(shard)[0]);
+        return isAllowed ? startSplit(topology, shard) : topology;
+    }
+
+    public static Topology recordProgress(Topology topology, MapCommand.AdvanceSplit report) {
+        ShardSplit split = topology.getRanges().findSplit(report.child());
+        if (split == null || split.phase().compareTo(report.phase()) >= 0) {
+            return topology;
+        }
+        return topology.withSplit(
+                split.phase() == ShardSplit.Phase.COPYING
+                        ? split.withProgress(report.phase(), report.timestamp())
+                                .withOrdinal(topology.getRanges().getDataShardCount())
+                        : split.withProgress(report.phase(), split.timestamp()));
+    }
+
+    /** Splits the shards whose ranges exceed one node's share in the largest site. */
+    static Topology splitForNodes(Topology topology, IntPredicate isLive) {
+        int nodeCount = topology.getSites().stream()
+                .mapToInt(site -> topology.getHolderIds(site).length)
+                .reduce(1, Math::max);
+        Topology result = topology;
+        for (int shard : topology.getRanges().streamDataShards().toArray()) {
+            if (topology.getRanges().getRange(shard).getLength() > Math.ceilDiv(HashRange.HASH_COUNT, nodeCount)
+                    && Arrays.stream(topology.getReplicas(shard)).allMatch(isLive)) {
+                result = startAutomaticSplit(result, shard);
+            }
+        }
+        return result;
+    }
+}

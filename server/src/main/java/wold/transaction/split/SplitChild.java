@@ -1,0 +1,109 @@
+package wold.transaction.split;
+
+import java.util.List;
+import java.util.function.Consumer;
+import wold.codec.ByteWriter;
+import wold.item.HashRange;
+import wold.raft.Replica;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Result;
+import wold.transaction.protocol.SplitBatch;
+import wold.transaction.replica.ShardState;
+
+/** The leader of a group that has no range yet, for one term. It logs its parent's batches, and answers once they are applied. */
+public final class SplitChild {
+    private static final int MAX_DELETED_ROWS = 1024;
+    private static final int MAX_DELETED_BYTES = 1 << 20;
+
+    private final SplitContext context;
+    private final Replica replica;
+    private final ShardState state;
+    private final Runnable onActive;
+    private long appendedSequence;
+    private boolean isServing = true;
+
+    /** {@code onActive} runs once the shard has its range, and its whole log is applied. */
+    SplitChild(SplitContext context, Replica replica, ShardState state, Runnable onActive) {
+        this.context = context;
+        this.replica = replica;
+        this.state = state;
+        this.onActive = onActive;
+        // The shard may collect the watermarks of others.
+        context.watermarkSender().setLeading(replica.getShard(), true);
+    }
+
+    public void stopServing() {
+        isServing = false;
+        context.watermarkSender().setLeading(replica.getShard(), false);
+    }
+
+    public void handleBatch(SplitBatch batch, Consumer<Result> sendReply) {
+        // The parent has given up the range before it sends the last batch.
+        if (batch.inheritedState().length == 0
+                && (!replica.isAcceptingWork() || context.admission().lacksSpace(replica, List.of()))) {
+            sendReply.accept(new Result.Unknown());
+        } else if (batch.sequence() == SplitBatch.OPENING_SEQUENCE) {
+            appendBatch(batch, sendReply, () -> deleteRows(batch.session(), sendReply));
+        } else {
+            appendBatch(batch, sendReply, () -> sendReply.accept(Result.Imported.APPLIED));
+        }
+    }
+
+    /** Earlier sessions can add no row once {@code session} is applied. */
+    private void deleteRows(Position session, Consumer<Result> sendReply) {
+        state.getStore().scan(HashRange.ALL_KEYS, false, MAX_DELETED_ROWS, MAX_DELETED_BYTES, rows -> {
+            if (rows.isEmpty()) {
+                sendReply.accept(Result.Imported.APPLIED);
+            } else if (isServing) {
+                byte[] deletions = ItemChange.encodeAll(
+                        rows.stream()
+                                .map(row -> new ItemChange(row.key(), true, null))
+                                .toList(),
+                        new ByteWriter(0));
+                appendBatch(
+                        SplitBatch.createOpening(session, deletions),
+                        sendReply,
+                        () -> sendReply.accept(Result.Imported.CLEARING));
+            }
+        });
+    }
+
+    private void appendBatch(SplitBatch batch, Consumer<Result> sendReply, Runnable onAccepted) {
+        // A resend must not lengthen the log for which its original waits.
+        if (replica.getAppliedIndex() < replica.getLastIndex()
+                && batch.sequence() != SplitBatch.OPENING_SEQUENCE
+                && batch.sequence() == appendedSequence) {
+            return;
+        }
+        appendedSequence = batch.sequence();
+        CommandCodec.writeCommand(replica.beginEntry(), new Command.Import(batch));
+        long index = replica.endEntry(true);
+        context.loop().reachFaultPoint("split.afterBatchAppended");
+
+        context.timers().repeatUntil(0, () -> {
+            if (isServing && (replica.requestApply() || replica.getAppliedIndex() < index)) {
+                return false;
+            }
+            if (state.getRange() != null) {
+                if (isServing && replica.getAppliedIndex() < replica.getLastIndex()) {
+                    return false;
+                }
+                sendReply.accept(Result.Imported.ACTIVE);
+                if (isServing) {
+                    onActive.run();
+                    context.loop().reachFaultPoint("split.afterActivation");
+                }
+            } else if (!isServing) {
+                sendReply.accept(new Result.Unknown());
+            } else if (state.getSplits().getNextSequence(batch.session()) > batch.sequence()) {
+                onAccepted.run();
+            } else {
+                sendReply.accept(Result.Imported.REJECTED);
+            }
+            return true;
+        });
+    }
+}

@@ -1,0 +1,303 @@
+package wold.transaction.split;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wold.codec.ByteWriter;
+import wold.item.Digest;
+import wold.item.HashRange;
+import wold.item.KeyLayout;
+import wold.item.ShardSplit;
+import wold.item.ShardSplit.Phase;
+import wold.ledger.LedgerExport;
+import wold.raft.Replica;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Outcome;
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+import wold.transaction.protocol.SplitBatch;
+import wold.transaction.replica.AppliedRange.PastSplit;
+import wold.transaction.replica.ShardLeader;
+
+/**
+ * Runs one split on its parent's leader, for one term (docs/splits.md). Nothing before {@link Command.Split} is logged in the
+ * parent, so a new leader without that entry serves the whole range, and starts a new session.
+ */
+final class SplitParent {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SplitParent.class);
+
+    /** One batch is in flight, so this and the round trip set the rate of the copy. */
+    private static final int PAGE_BYTES = 256 << 10;
+
+    private static final int MAX_CHANGED_BYTES_PER_BATCH = 4 * PAGE_BYTES;
+
+    /** A session that falls this far behind the writes is abandoned. */
+    private static final int MAX_BACKLOG_BYTES = 16 << 20;
+
+    private static final int RETRY_DELAY_MILLIS = 100;
+    private static final int MIN_DRAIN_TIMEOUT_MILLIS = 350;
+    private static final int MAX_DRAIN_TIMEOUT_MILLIS = 3_000;
+    private static final int DRAIN_INTERVAL_MILLIS = 2_000;
+
+    private final SplitContext context;
+    private final SplitMap map;
+    private final Replica replica;
+    private final ShardLeader leader;
+    private final ShardSplit split;
+    private final HashRange childRange;
+    private long sessionCount;
+
+    SplitParent(
+            SplitContext context,
+            SplitMap map,
+            Replica replica,
+            ShardLeader leader,
+            ShardSplit split,
+            HashRange childRange) {
+        this.context = context;
+        this.map = map;
+        this.replica = replica;
+        this.leader = leader;
+        this.split = split;
+        this.childRange = childRange;
+    }
+
+    /** Continues from the parent's applied state. */
+    void resumeSplit() {
+        List<PastSplit> pastSplits = leader.state.getSplits().getPastSplits();
+        PastSplit past = pastSplits.stream()
+                .filter(other -> other.child() == split.child())
+                .findFirst()
+                .orElse(null);
+        if (past == null) {
+            new Session().openSession();
+            return;
+        }
+
+        reportPhase(Phase.PUBLISHED, past.timestamp(), () -> {});
+        SplitBatch handover = leader.state.getSplits().getHandover();
+        if (handover == null || !past.equals(pastSplits.getLast())) {
+            finishSplit(past);
+            return;
+        }
+        sendRequest(new Request.Import(handover), result -> {
+            if (result == Result.Imported.ACTIVE) {
+                finishSplit(past);
+            } else {
+                // A reset has made the child lose batches.
+                new Session().openSession();
+            }
+        });
+    }
+
+    /** An attempt answers for its token until it ends, which the child replaces by expiring nothing. */
+    private void finishSplit(PastSplit past) {
+        waitUntil(
+                RETRY_DELAY_MILLIS,
+                () -> leader.state.findFinishedIndex(replica.getAppliedIndex()) >= past.index(),
+                () -> sendRequest(new Request.FinishSplit(), _ -> {
+                    context.loop().reachFaultPoint("split.beforeFinish");
+                    reportPhase(Phase.FINISHED, past.timestamp(), () -> {});
+                }));
+    }
+
+    private void reportPhase(Phase phase, long timestamp, Runnable onReported) {
+        map.reportProgress(
+                split.withProgress(phase, timestamp),
+                isReported -> runLater(
+                        isReported ? 0 : RETRY_DELAY_MILLIS,
+                        isReported ? onReported : () -> reportPhase(phase, timestamp, onReported)));
+    }
+
+    /** Repeats {@code request} until the child has executed it. */
+    private void sendRequest(Request request, Consumer<Result> callback) {
+        context.requests().sendRequest(split.child(), request, result -> {
+            if (!(result instanceof Result.Imported || result instanceof Result.Committed)) {
+                runLater(RETRY_DELAY_MILLIS, () -> sendRequest(request, callback));
+            } else if (leader.isServing()) {
+                callback.accept(result);
+            }
+        });
+    }
+
+    private void waitUntil(int pollMillis, BooleanSupplier condition, Runnable action) {
+        if (condition.getAsBoolean()) {
+            action.run();
+        } else {
+            runLater(pollMillis, () -> waitUntil(pollMillis, condition, action));
+        }
+    }
+
+    private void runLater(int delayMillis, Runnable action) {
+        context.timers().scheduleTask(delayMillis, () -> {
+            if (leader.isServing()) {
+                action.run();
+            }
+        });
+    }
+
+    /** Passes whether all present votes and attempts were resolved, and the results applied, within {@code timeoutMillis}. */
+    private void awaitPendingWork(long timeoutMillis, Consumer<Boolean> callback) {
+        long deadlineMillis = context.timers().getNowMillis() + timeoutMillis;
+        long index = replica.getLastIndex();
+        BooleanSupplier isDrained = () -> {
+            replica.requestApply();
+            return leader.state.advanceDecidedIndex(replica.getAppliedIndex()) >= index
+                    && leader.state.advanceResolvedIndex(replica.getAppliedIndex()) >= index;
+        };
+        waitUntil(
+                0,
+                () -> {
+                    replica.expediteEntries();
+                    return isDrained.getAsBoolean() || context.timers().getNowMillis() >= deadlineMillis;
+                },
+                () -> callback.accept(isDrained.getAsBoolean()));
+    }
+
+    /** One copy from the start: the ledger, the stored rows, and then the changes of both until a drain succeeds. */
+    private final class Session {
+        private final Position id = leader.getPosition(++sessionCount);
+        private final RowExport rows = new RowExport(leader.state, childRange);
+        private final LedgerExport records = new LedgerExport(leader.ledger, this::mayBelongToChild);
+        private long nextSequence = SplitBatch.OPENING_SEQUENCE + 1;
+
+        /** Positive once a drain may start. */
+        private long drainTimeoutMillis;
+
+        private boolean isMeasuring;
+        private boolean hasOverflowed;
+
+        void openSession() {
+            sendRequest(new Request.Import(SplitBatch.createOpening(id, ItemChange.NO_CHANGES)), result -> {
+                if (result == Result.Imported.CLEARING) {
+                    openSession();
+                } else {
+                    leader.state.setChangeListener(this::recordChange);
+                    handleReply(result);
+                }
+            });
+        }
+
+        /** The record of a plain write does not name its item, and only a commit is certain to be of a transaction. */
+        private boolean mayBelongToChild(Digest token, byte[] outcome) {
+            return childRange.containsHash(KeyLayout.getTokenHash(token))
+                    || !Outcome.decode(outcome).isCommitted();
+        }
+
+        private void recordChange(ItemChange change) {
+            hasOverflowed |= rows.getChangedBytes() > MAX_BACKLOG_BYTES;
+            if (!hasOverflowed) {
+                rows.recordChange(change);
+            }
+        }
+
+        private void handleReply(Result result) {
+            if (result == Result.Imported.ACTIVE) {
+                // A reset has made the parent lose its Split.
+                drainTimeoutMillis = MAX_DRAIN_TIMEOUT_MILLIS;
+                drainRange();
+            } else if (result == Result.Imported.REJECTED || hasOverflowed) {
+                leader.state.setChangeListener(null);
+                runLater(DRAIN_INTERVAL_MILLIS, () -> new Session().openSession());
+            } else if (rows.hasUnreadRows()
+                    || rows.getChangedBytes() + records.getUnreadBytes() > MAX_CHANGED_BYTES_PER_BATCH) {
+                sendBatch();
+            } else if (drainTimeoutMillis > 0 && !leader.hasOpenSnapshot && leader.isAcceptingWork()) {
+                drainRange();
+            } else if (leader.hasOpenSnapshot) {
+                drainTimeoutMillis = 0;
+                runLater(RETRY_DELAY_MILLIS, this::sendBatch);
+            } else {
+                measureDrain(0);
+                sendBatch();
+            }
+        }
+
+        private void sendBatch() {
+            records.readRecords(2 * PAGE_BYTES, ledger -> {
+                var changes = new ByteWriter(0);
+                rows.readRows(changes, ledger.length < PAGE_BYTES ? PAGE_BYTES : 0, () -> {
+                    if (leader.isServing()) {
+                        rows.writeChanges(changes, MAX_CHANGED_BYTES_PER_BATCH);
+                        sendRequest(
+                                new Request.Import(new SplitBatch(id, nextSequence++, changes.toByteArray(), ledger)),
+                                this::handleReply);
+                    }
+                });
+            });
+        }
+
+        /** Without pausing any key, checks that a drain would end and that the metadata group could publish the range. */
+        private void measureDrain(int delayMillis) {
+            if (isMeasuring) {
+                return;
+            }
+            isMeasuring = true;
+            runLater(delayMillis, () -> {
+                long startMillis = context.timers().getNowMillis();
+                awaitPendingWork(MAX_DRAIN_TIMEOUT_MILLIS / 2, isDrained -> {
+                    long elapsedMillis = context.timers().getNowMillis() - startMillis;
+                    reportPhase(Phase.COPYING, 0, () -> {
+                        isMeasuring = false;
+                        drainTimeoutMillis = isDrained ? Math.max(MIN_DRAIN_TIMEOUT_MILLIS, 2 * elapsedMillis) : 0;
+                    });
+                });
+            });
+        }
+
+        private void drainRange() {
+            long startMillis = context.timers().getNowMillis();
+            leader.limitServedHashes(childRange.start());
+            context.loop().reachFaultPoint("split.afterDrainStart");
+            awaitPendingWork(
+                    drainTimeoutMillis,
+                    isDrained -> records.readRecords(Integer.MAX_VALUE, ledger -> {
+                        if (!leader.isServing()) {
+                            return;
+                        }
+                        var changes = new ByteWriter(0);
+                        rows.writeChanges(changes, 3 * MAX_CHANGED_BYTES_PER_BATCH);
+                        var batch = new SplitBatch(id, nextSequence++, changes.toByteArray(), ledger);
+                        if (isDrained && !hasOverflowed && rows.getChangedBytes() == 0 && !leader.hasOpenSnapshot) {
+                            appendSplit(batch, startMillis);
+                        } else {
+                            leader.limitServedHashes(HashRange.HASH_COUNT);
+                            drainTimeoutMillis = 0;
+                            measureDrain(DRAIN_INTERVAL_MILLIS);
+                            sendRequest(new Request.Import(batch), this::handleReply);
+                        }
+                    }));
+        }
+
+        private void appendSplit(SplitBatch lastBatch, long drainStartMillis) {
+            leader.state.setChangeListener(null);
+            leader.timestamps.advanceTo(split.timestamp());
+            long timestamp = split.phase() == Phase.COPYING ? leader.timestamps.assignTimestamp() : split.timestamp();
+            long index = leader.appendCommand(
+                    new Command.Split(split.child(), childRange, timestamp, rows.listKeySpaceIds(), lastBatch), true);
+            leader.shrinkRange(childRange.start());
+            context.loop().reachFaultPoint("split.afterSplitAppended");
+
+            waitUntil(
+                    0,
+                    () -> {
+                        replica.requestApply();
+                        return leader.isApplied(index);
+                    },
+                    () -> {
+                        LOGGER.info(
+                                "shard={} has handed over to child={} after batchCount={}, pauseMillis={}",
+                                leader.shard,
+                                split.child(),
+                                lastBatch.sequence(),
+                                context.timers().getNowMillis() - drainStartMillis);
+                        context.loop().reachFaultPoint("split.afterSplitApplied");
+                        resumeSplit();
+                    });
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package wold.simulation.fault;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import wold.item.ShardRanges;
+import wold.metadata.ClusterMap;
+import wold.metadata.MapCommand;
+import wold.simulation.SimulatedCluster;
+import wold.simulation.SimulatedLoop;
+
+/** Splits random shards in two of every three seeds, and checks that every split finishes. */
+public final class SplitDriver {
+    private static final int MAX_SPLIT_COUNT = 6;
+
+    private final long seed;
+
+    public SplitDriver(long seed) {
+        this.seed = seed;
+    }
+
+    public void scheduleSplits(SimulatedCluster cluster, long endNanos) {
+        var random = new SplittableRandom(~seed);
+        for (int count = seed % 3 == 0 ? 0 : random.nextInt(1, MAX_SPLIT_COUNT + 1); count > 0; count--) {
+            cluster.scheduler.scheduleTask(
+                    random.nextLong(Math.max(1, endNanos - cluster.scheduler.getNanos())), () -> {
+                        List<SimulatedLoop> loops = cluster.listLoops();
+                        if (!loops.isEmpty()) {
+                            ShardRanges ranges = findNewestRanges(cluster);
+                            int shard = ranges.getShardOfOrdinal(random.nextInt(ranges.getDataShardCount()));
+                            cluster.scheduler.recordEvent("fault.SPLIT", shard);
+                            startSplit(loops.get(random.nextInt(loops.size())), shard);
+                        }
+                    });
+        }
+    }
+
+    public static void startSplit(SimulatedLoop loop, int shard) {
+        loop.execute(() ->
+                loop.getNodeLoop().getMembership().sendCommand(null, new MapCommand.StartSplit(shard, null), _ -> {}));
+    }
+
+    public static ShardRanges findNewestRanges(SimulatedCluster cluster) {
+        return cluster.listLoops().stream()
+                .map(loop -> loop.getNodeLoop().getMembership().getMap())
+                .max(Comparator.comparingLong(ClusterMap::version))
+                .map(map -> map.topology().getRanges())
+                .orElse(cluster.ranges);
+    }
+
+    public static void awaitSplits(SimulatedCluster cluster) {
+        cluster.scheduler.runUntil(
+                SimulatedCluster.LIVENESS_TIMEOUT_NANOS,
+                () -> findNewestRanges(cluster).listUnfinishedSplits().isEmpty(),
+                () -> "unfinished splits=" + findNewestRanges(cluster).listUnfinishedSplits());
+    }
+}
