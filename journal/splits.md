@@ -23,3 +23,17 @@ saw under its present disk identity. With that bound only in memory, and no chec
 ## Model
 
 `SplitModel` found no violation in 100,000 schedules, and one without each of its 16 rules. It does not cover the child's first election, streams or resets.
+
+## Results
+
+One run each, on eight cores of a busy machine, from three one-loop nodes and `--shards 2`, with `bench --streams`:
+
+| run | within 1 s: all, ordinary, hot | from the drain to the applied `Split` | audit |
+| --- | --- | --- | --- |
+| Six operator splits at 5,000/s; 70 s measured, which may not include the last split | 99.998%, 100%, 99.92% | 168 to 233 ms | passed |
+| Growth to 17 nodes and, automatically, 8 shards, at 1,000/s for 200 s | **97.5%**, 97.9%, 81.1% | 250 to 287 ms | passed |
+
+The cause of the second run's miss was not isolated; its nodes reported saturation and a lack of CPU.
+
+Of seeds 1 to 600, five fail on liveness: 14, 74, 193, 484 and 563. In 74 a child stays leaderless, and in 14 a move remains in a destroyed site; the others were not examined.
+`wold check --seed 7 --seconds 120 --shards 2` with five splits, on three contended cores, had no safety violation in 8,956 commits, but failed: a node was still shedding leaders after the 90 s allowed for a full recovery.
