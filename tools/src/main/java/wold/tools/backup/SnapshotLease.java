@@ -86,13 +86,13 @@ final class SnapshotLease implements AutoCloseable {
         return cutDigest;
     }
 
-    /** Each read passes it, because another snapshot can have the same epoch after a rollback of the disks. */
     /** Later splits do not change it. */
     int getShardCount() {
         var _ = getNonce(0);
         return nonces.size();
     }
 
+    /** Each read passes it, because another snapshot can have the same epoch after a rollback of the disks. */
     String getNonce(int shard) {
         if (nonces.isEmpty()) {
             throw createLossException();
