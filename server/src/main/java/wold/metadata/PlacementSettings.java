@@ -44,7 +44,7 @@ public record PlacementSettings(
             64,
             5_000,
             SECONDS.toNanos(10),
-            true);
+            false);
 
     /** Bounds the heartbeats of the whole cluster, before they are collected, to 1,000 per second. */
     public long getHeartbeatIntervalNanos(int nodeCount) {

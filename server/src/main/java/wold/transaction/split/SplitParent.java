@@ -185,7 +185,7 @@ final class SplitParent {
         /** The record of a plain write does not name its item, and only a commit is certain to be of a transaction. */
         private boolean mayBelongToChild(Digest token, byte[] outcome) {
             return childRange.containsHash(KeyLayout.getTokenHash(token))
-                    || !Outcome.decode(outcome).isCommitted();
+                    || !(Outcome.decode(outcome) instanceof Outcome.Final(Result.Committed _));
         }
 
         private void recordChange(ItemChange change) {
