@@ -1,6 +1,6 @@
 # Rights of access keys
 
-[security.md](../docs/security.md#access-keys) has the rules. Nothing here was benchmarked: a purchase adds a few bit tests, and one set look-up per action for a key with tables.
+[security.md](../docs/operators/security.md#access-keys) has the rules. Nothing here was benchmarked: a purchase adds a few bit tests, and one set look-up per action for a key with tables.
 
 ## Where rights are checked
 

@@ -4,7 +4,7 @@
 
 Nothing undid a deleted table, and reconciling 2,000 accounts by `Scan` under traffic showed about 100 false mismatches.
 A backup needs one snapshot of all shards, without a clock, a pause, or a cost to purchases while none runs.
-[docs/backup.md](../docs/backup.md) has the rule. The options that lost below were rejected on paper, not built.
+[docs/operators/backup.md](../docs/operators/backup.md) has the rule. The options that lost below were rejected on paper, not built.
 
 ## Which transactions a snapshot contains
 

@@ -69,7 +69,7 @@ Two models that had written none of the code read the changes, and tried them on
 | A pause of 2 s during another node's shutdown stopped all shards | ed92bce. A pause of 6 s still does |
 | A loss of 8 to 15% on all links cut every site off | 078dc85 |
 | With one site down and one site's clock lagging, a restarted node refused current tokens | df046cf |
-| The JavaScript SDK on a host whose clock is ahead cannot delete a table that it has just created, as on 0.3.0 | None; docs/api.md has a remedy |
+| The JavaScript SDK on a host whose clock is ahead cannot delete a table that it has just created, as on 0.3.0 | None; docs/applications/api.md has a remedy |
 
 Not tried on real processes: power loss, unequal ranges, the order of timestamps, and pins with five replicas or with `cluster recover`. Local clusters have one host address, so `./wold check` never stripes a link.
 

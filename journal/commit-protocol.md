@@ -1,6 +1,6 @@
 # The commit protocol, and what its first draft got wrong
 
-[docs/protocol.md](../docs/protocol.md) has the rules. This entry says how they were chosen.
+[docs/contributors/protocol.md](../docs/contributors/protocol.md) has the rules. This entry says how they were chosen.
 
 ## Problem
 

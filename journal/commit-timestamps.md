@@ -3,7 +3,7 @@
 ## Problem
 
 Wold exposed no commit order, so nothing could follow its changes or restore to a chosen time. Streams, indexes, splits and such restores need one order of all writes, and a
-bound below which that order is final. The limits were no further round trip and under 2% more CPU. [The manual](../docs/timestamps.md) has the rules.
+bound below which that order is final. The limits were no further round trip and under 2% more CPU. [The manual](../docs/contributors/timestamps.md) has the rules.
 
 ## The order
 

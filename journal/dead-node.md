@@ -38,7 +38,7 @@ Leaders gather in b. Its worst quorum equals c's, and the other half of the shar
 
 ## Shorter holds were worse
 
-With [the hot item prepared last](../docs/protocol.md#hot-items), gathered leaders first reached 95.0%, and a dead site
+With [the hot item prepared last](../docs/contributors/protocol.md#hot-items), gathered leaders first reached 95.0%, and a dead site
 98.8%, although no hold is longer with one dead node. The holds were 40 or 80 ms, by whether any shard of the attempt had lost
 its replica, and retry slots were planned from their mean.
 

@@ -65,7 +65,7 @@ The shares of a kill or pause start 3 s after the fault. Those of an isolation c
 
 ## Version 0.2.0
 
-Commit 24a63c8. [The manual](../docs/failover.md#figures) has the worst figures, and [a CSV file](experiments/failover-0.2.0.csv) every run. The sustained rate is the
+Commit 24a63c8. [The manual](../docs/operators/failover.md#figures) has the worst figures, and [a CSV file](experiments/failover-0.2.0.csv) every run. The sustained rate is the
 highest step below the first that missed 99.9%:
 
 | setup, client | thousands per second: percent within 1 s |

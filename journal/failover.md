@@ -4,7 +4,7 @@
 
 The simulator, which has no CPU cost, fails over in about 600 ms. Real processes at 60% of their sustained rate took 5 to
 6 s, and collapsed again when a restarted node took its leaders back. `scripts/benchmark-failover` measures both;
-[docs/failover.md](../docs/failover.md) defines the columns and has the current figures.
+[docs/operators/failover.md](../docs/operators/failover.md) defines the columns and has the current figures.
 
 Unless noted: two clusters side by side on an otherwise idle 32-vCPU KVM guest, each with six nodes on 12 cores, and
 1,000,000 members. One such cluster finished 99.999% within 1 s at 36,000/s and 99.975% at 42,000/s, in 10 s steps, so

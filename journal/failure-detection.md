@@ -63,7 +63,7 @@ The two paces were not measured in turn on an idle machine. The simulator's CPU 
 
 ## Under load
 
-Commit 8b28b49 with the slower transfers, at 80,000/s. [docs/failover.md](../docs/failover.md) has the setup and the columns, and
+Commit 8b28b49 with the slower transfers, at 80,000/s. [docs/operators/failover.md](../docs/operators/failover.md) has the setup and the columns, and
 [failover-runs.md](failover-runs.md) the runs of 0.1.0, whose worst took 2,973 ms. The two builds also differ in load control, storage and shard count,
 so only the simulation above isolates the detector's gain. The runs, in order:
 

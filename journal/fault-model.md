@@ -7,7 +7,7 @@ schedule then passed it. The list mixed bugs with cases that no implementation o
 | --- | --- |
 | Another detector for each remaining case | Tried through 0.3.0. L17 alone gained a 25 s clamp, a 1.5 s window and per-site clock offsets, and a suspension within 0.25 s of a start still broke it |
 | Fence by an id, a version or a logged value, and give an answer that is true in every execution that a node cannot tell apart | Chosen. It removed L8, L11, L56, L67, L70 and X13, and most of L17, L34 and L42, and deleted their heuristics |
-| State the rest as assumptions | Chosen. They are in [docs/guarantees.md](../docs/guarantees.md#fault-model). Their expected-failure tests stay, and they get no further detector |
+| State the rest as assumptions | Chosen. They are in [docs/applications/guarantees.md](../docs/applications/guarantees.md#fault-model). Their expected-failure tests stay, and they get no further detector |
 
 ## Executions that give every node the same input
 

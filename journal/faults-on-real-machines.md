@@ -3,7 +3,7 @@
 ## Problem
 
 Killing a local process loses no unsynced write, and the simulator runs neither TCP, TLS nor RocksDB. Neither shows that
-the [guarantees](../docs/guarantees.md) hold after a power loss, a one-way partition or a step of the system clock.
+the [guarantees](../docs/applications/guarantees.md) hold after a power loss, a one-way partition or a step of the system clock.
 
 ## Setup
 

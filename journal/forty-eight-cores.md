@@ -36,7 +36,7 @@ The first version of node weights reacted within 20 s. It followed the hosts' no
 
 ## The 20-minute runs
 
-[The manual](../docs/scale.md#the-peak) has them. The three clusters ran at the same time, at the first attempt, on new machines. No layout between 64 and 80 cores was tried.
+[The manual](../docs/operators/scale.md#the-peak) has them. The three clusters ran at the same time, at the first attempt, on new machines. No layout between 64 and 80 cores was tried.
 
 | five minutes, within 1 s | 1 | 2 | 3 | 4 |
 | --- | --- | --- | --- | --- |

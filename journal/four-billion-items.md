@@ -46,7 +46,7 @@ Two limits were found by reading the code, and have tests but no measurement:
 
 ## The full run
 
-96 servers and 12 generators, 960 shards, default settings. [The manual](../docs/scale.md#four-billion-items) has the result and the command. It was the first attempt.
+96 servers and 12 generators, 960 shards, default settings. [The manual](../docs/operators/scale.md#four-billion-items) has the result and the command. It was the first attempt.
 
 - **Load.** 64 loaders ran beside the followers, with `--load-only --load-concurrency 510`, at up to 5.5 million rows/s in all. The fastest took 604 s, the median 727 s and the slowest about 950 s.
   All servers were then killed, and started on 17c26f0.

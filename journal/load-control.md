@@ -14,7 +14,7 @@ The benchmark's client followed retry hints, which hid a fifth fault; see [Stock
 
 ## Design
 
-[docs/overload.md](../docs/overload.md) describes the result (5721c18). It replaces both limits, their warm-up, the lower limit
+[docs/operators/overload.md](../docs/operators/overload.md) describes the result (5721c18). It replaces both limits, their warm-up, the lower limit
 after a takeover, and three lag averages. `OverloadTest` runs it in the simulator, where each protocol step costs CPU time.
 
 | option | result |
@@ -113,7 +113,7 @@ the handling of prepares and votes.
 
 ## Three machines
 
-[docs/overload.md](../docs/overload.md#measurements) has the last three of four rounds. The first, of a1368bf, had:
+[docs/operators/overload.md](../docs/operators/overload.md#measurements) has the last three of four rounds. The first, of a1368bf, had:
 
 | workload | client | base rate | goodput at 1.5 and 3 times | on time after the worse (%) |
 | --- | --- | --- | --- | --- |

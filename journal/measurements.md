@@ -1,11 +1,11 @@
 # One-machine measurements
 
-[The manual](../docs/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
+[The manual](../docs/operators/benchmarks.md) has the current figures. This page has their remaining details, and then the figures
 that they replaced.
 
 ## `f723195` in turn with older commits and PostgreSQL
 
-[The manual](../docs/benchmarks.md#purchases) has the runs. The guest had EPYC cores of family 25. Its vCPUs waited 159 s for the host in the first round, 11 s in the second and 3 s in the third.
+[The manual](../docs/operators/benchmarks.md#purchases) has the runs. The guest had EPYC cores of family 25. Its vCPUs waited 159 s for the host in the first round, 11 s in the second and 3 s in the third.
 Every audit passed.
 
 | system, rate | hot within 1 s (%) | p50 at site a (ms) | the leader's CPU µs |
@@ -20,7 +20,7 @@ PostgreSQL had 2,000,000 members, a ramp of 12 s directly after its load, and ne
 
 ## Twenty minutes of `f723195`
 
-[The manual](../docs/benchmarks.md#twenty-minutes) has the result. Of 29,009 late transactions, 28,224 arrived in the fifth minute. Over the whole run p99 was 149 ms and p99.9 508 ms,
+[The manual](../docs/operators/benchmarks.md#twenty-minutes) has the result. Of 29,009 late transactions, 28,224 arrived in the fifth minute. Over the whole run p99 was 149 ms and p99.9 508 ms,
 99.75% of the hot transactions were on time, and a transaction took 139 µs. The median p99.9 of the intervals was 208 ms in the 3 s before each of the leader's 84 checkpoints ended, and 205 ms otherwise.
 No collection was full, and the longest pause was 57 ms. Resident memory rose by 78 to 98 MiB per node in the last ten minutes, of which 61 MiB were the ledger. A site's files reached 22 to 26 GiB.
 
@@ -146,12 +146,12 @@ Pipelined PostgreSQL, in turn on the same cores, did not sustain 40,000/s for th
 70,000/s at 97 µs. The design's targets of 140,000/s and 48 µs are not met; [the journal](cpu-per-transaction.md) has the
 cost of each stage.
 
-[failover.md](../docs/failover.md) has the figures under faults, [scale.md](../docs/scale.md) those of larger clusters, and
-[sizing.md](../docs/sizing.md) what follows from them.
+[failover.md](../docs/operators/failover.md) has the figures under faults, [scale.md](../docs/operators/scale.md) those of larger clusters, and
+[sizing.md](../docs/operators/sizing.md) what follows from them.
 
 ### Method (0.1.0)
 
-[workload.md](../docs/workload.md) defines the purchase workload, goodput, the sustained rate and the audit. Every run here passed
+[workload.md](../docs/contributors/workload.md) defines the purchase workload, goodput, the sustained rate and the audit. Every run here passed
 its audit, except one over HTTP/1.1 that could not be audited. The commit is `6f17da2`, unless a section names `c44832f`, which
 differs only in its retry hints. [The journal](measurements.md) has more columns and older figures.
 

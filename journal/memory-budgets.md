@@ -24,7 +24,7 @@ The causes, from the code:
 
 ## Decision
 
-[docs/memory.md](../docs/memory.md) lists the budgets. The alternatives below were rejected on paper, not measured.
+[docs/operators/memory.md](../docs/operators/memory.md) lists the budgets. The alternatives below were rejected on paper, not measured.
 
 - **Budgets are node-wide.** Per-loop budgets must each admit one 16 MB body or 4 MB transaction, which eight loops on a 409 MB heap
   cannot afford. `ByteBudget` publishes in steps, so a purchase writes no shared cache line.

@@ -4,7 +4,7 @@
 
 The target is 150,000 transactions/s for 20 minutes with 60 million accounts, 99.9% within 1 s, on 48 server cores. The
 first result was 95.0% on 164 cores, of which Wold's processes used 35 to 40; `experiments/peak/` has its samples and plot.
-The [second series](#with-forwarding), whose best run is in [the manual](../docs/scale.md), reached 99.89% on 148.
+The [second series](#with-forwarding), whose best run is in [the manual](../docs/operators/scale.md), reached 99.89% on 148.
 
 The machines are KVM guests (AMD EPYC, 4 GiB per core, 24 GB of free disk) on a tunnelled network with round trips of 40,
 60 and 80 ms. TLS was on. Every figure is one run, and every audit passed. Fewer cores were not tried, because no

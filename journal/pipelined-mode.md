@@ -5,7 +5,7 @@
 An exclusive mark lasts one round trip, so one item commits at most 23 transactions per second, and hot merchants miss their
 second when holds grow. [Retry slots](retry-slots.md) cannot move that limit. A last agent can: the hot item's shard votes
 last, so its vote is the decision, and it needs no mark. Two transactions in flight on one item then both commit, which the
-default guarantee excludes. So it is a table's choice. [protocol.md](../docs/protocol.md#pipelined-tables) has the rules.
+default guarantee excludes. So it is a table's choice. [protocol.md](../docs/contributors/protocol.md#pipelined-tables) has the rules.
 
 ## Options
 
@@ -57,7 +57,7 @@ Cells are the mean latency of reads and of writes in ms, by the one-way delay in
 
 The common timeout helps both sides. The shorter one only moves time from writers to readers, and slows a lone reader from 104 to 120 ms.
 The expectation that the common timeout would halve the writers' wait was wrong for closed-loop clients: they synchronize with it, and
-their median stayed near 185 ms. [The manual](../docs/conflict-modes.md#atomic-reads-of-hot-items) has the figures from real processes.
+their median stayed near 185 ms. [The manual](../docs/applications/conflict-modes.md#atomic-reads-of-hot-items) has the figures from real processes.
 In the first run after the change, on saturated cores, 3 of about 2,500 such reads still failed.
 
 ## Defects found afterwards

@@ -93,7 +93,7 @@ measures these steps on separate machines.
 
 ## Five against three replicas on 6f17da2
 
-[docs/placement.md](../docs/placement.md#leaders) has the run on separate machines; the dead node's column covers 6 to 28 s after the kill.
+[docs/contributors/placement.md](../docs/contributors/placement.md#leaders) has the run on separate machines; the dead node's column covers 6 to 28 s after the kill.
 In the first 6 s, three replicas had 63% of the hot purchases within 1 s, and five had 99.6%. The simulator had given 98 and 99.9% for the
 steady state, with medians of 43 and 84 ms when healthy. Three stay the default: they are 35 ms faster in the median at all other times,
 and a dead node is replaced after 30 s. Five are the better choice where hot items must stay within 1 s during a failure.

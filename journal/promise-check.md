@@ -2,7 +2,7 @@
 
 ## Problem
 
-The last changes to resends and admission came after most fault runs, and the [guarantees](../docs/guarantees.md) had not been
+The last changes to resends and admission came after most fault runs, and the [guarantees](../docs/applications/guarantees.md) had not been
 compared with what the tests verify.
 
 ## Runs
@@ -204,10 +204,10 @@ measures speed.
 
 | promise | checked by |
 | --- | --- |
-| The eleven rows of [the guarantees](../docs/guarantees.md), in both conflict modes and during a change of mode | `./wold check` |
+| The eleven rows of [the guarantees](../docs/applications/guarantees.md), in both conflict modes and during a change of mode | `./wold check` |
 | Under overload, a token applies at most once, a refused request never applies, and no balance is negative | the separate driver |
 | A write conflicts with a pending condition check in a pipelined table | the separate driver |
-| A [backup](../docs/backup.md) has every earlier commit, whole transactions, a prefix of each item's writes, and nothing that started after its snapshot; it continues through faults | the separate driver |
+| A [backup](../docs/operators/backup.md) has every earlier commit, whole transactions, a prefix of each item's writes, and nothing that started after its snapshot; it continues through faults | the separate driver |
 | A restore resumes, and its tables equal the backup | the separate driver |
 
 ### Runs of `./wold check`

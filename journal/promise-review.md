@@ -15,7 +15,7 @@ A review listed where the documents of 0.2.0 promised less than the brief, or co
 | A revoked token has no failing reason | Kept. No item lost a conflict; the client cancelled the token |
 | An isolated site refuses only after detection | Kept. It confirms nothing before that either. A request that was forwarded just before the cut cannot be recalled |
 | A vote on a hot item can take a round trip more | Kept. The item is prepared last, after a fixed delay that no other transaction's outcome can extend |
-| No guarantee of progress on exclusive hot items, of a rate, or of a recovery time; at most 150 servers measured | Unchanged. These are limits of speed, stated in the README and docs/scale.md |
+| No guarantee of progress on exclusive hot items, of a rate, or of a recovery time; at most 150 servers measured | Unchanged. These are limits of speed, stated in the README and docs/operators/scale.md |
 
 ## Contradictions
 

@@ -116,7 +116,7 @@ In seed 7728, one remote Prepare and the replication of its vote take about 310 
 ## Preparing the hot item last
 
 On real machines a message inside a site takes 5 to 45 ms, and each hold contained two: the durable vote and `Commit`.
-[The protocol](../docs/protocol.md#hot-items) now has a `Deferral` and a `ConditionalCommit`. The model was changed first.
+[The protocol](../docs/contributors/protocol.md#hot-items) now has a `Deferral` and a `ConditionalCommit`. The model was changed first.
 
 | choice | reason |
 | --- | --- |

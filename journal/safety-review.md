@@ -24,7 +24,7 @@ agent or the snapshot epochs.
 
 ## Limits that remain
 
-`docs/guarantees.md` now states them. The first two were observed, and the others follow from the code.
+`docs/applications/guarantees.md` now states them. The first two were observed, and the others follow from the code.
 
 - A token of 0.1.0 gets a mismatch once its table is deleted. Its digest covers the table's id.
 - A retry of a 0.1.0 write with `UPDATED_OLD` or `UPDATED_NEW` returns the whole item. The entry does not say whether it is projected.
@@ -207,7 +207,7 @@ The key of a claim changed, so the claims that 388258d recorded in its last ten 
 | --- | --- |
 | The mutation `MARKER_SEAL` moved to the simulator | **Weaker:** nothing showed any more that a test notices a real node without the seal. Restored as `MARKER_SEAL_ON_REAL_FILES` |
 | After a liveness timeout, seeds with small limits and short delays drew no memory snapshot | **Weaker:** that removed their safety checks too. They draw it again, and only the catch-up has a longer timeout. 1,261 forced snapshots in such seeds passed, 715 of them with the ordinary timeout. The seed that had timed out was not rerun |
-| A machine receives nothing for 50 ms before its memory snapshot | It excludes a crash at that instant, which the [manual](../docs/guarantees.md#undetectable-faults) lists as undetectable. 388258d simulated no memory snapshot |
+| A machine receives nothing for 50 ms before its memory snapshot | It excludes a crash at that instant, which the [manual](../docs/applications/guarantees.md#undetectable-faults) lists as undetectable. 388258d simulated no memory snapshot |
 | `PipelinedReadTest` no longer requires a delay of 160 ms | As strict. A delay now ends at a multiple of 100 ms, so a fault point proves it instead. The upper bound is unchanged, and the start times still cover each millisecond of a timer slot |
 | `ElectionTest` allows 4.7 s instead of 2.7 s for a voluntary handover | Follows a deliberate halving of the pace. No fault is involved |
 | After a leader transfer before the first fault, a conflict may follow its writer by 600 ms instead of 200 ms | Looser, but justified: a transfer delays a `Commit` like a fault, after which this rule is not checked at all. It is wider than necessary, because it covers every shard and the whole period before the first fault. It applies to 36 of 600 seeds |

@@ -29,7 +29,7 @@ Percentiles are medians over intervals of 100 ms.
 - **The margin is small.** Successive five minutes had 99.79, 99.98, 99.98 and 99.89%. Nearly all late transactions are at hot merchants.
 - **After the site loss, every shard committed again within 1.2 s**, half of them within 0.7 s.
 - **A machine that loses two or three cores to its host costs 5 to 15% of the goodput** while it leads; it then
-  [sheds leaders](../docs/placement.md#saturated-nodes). In this run the worst leader lost 0.6 core on average.
+  [sheds leaders](../docs/contributors/placement.md#saturated-nodes). In this run the worst leader lost 0.6 core on average.
 
 Fewer cores did not reach 99.9%, because a leader's tunnel saturates before Wold does:
 
@@ -38,7 +38,7 @@ Fewer cores did not reach 99.9%, because a leader's tunnel saturates before Wold
 | 96 | 4 with 8 cores | 96.5, 99.55 and 99.87% in successive 30 s, on an earlier commit and without an audit |
 | 48 | 8 with 2 cores | Sustains 24,000/s, and has 99.75% at 40,800/s |
 
-[The journal](peak-on-real-machines.md) has every run, and [sizing.md](../docs/sizing.md) the costs.
+[The journal](peak-on-real-machines.md) has every run, and [sizing.md](../docs/operators/sizing.md) the costs.
 
 ## 1,000 one-core machines
 
@@ -46,7 +46,7 @@ With 150,000 transactions/s offered for five minutes, goodput was **148,016/s, a
 The median was 315 ms. Hot merchants had 41% and are nine tenths of the late transactions: a message inside a site passes three relays, so only
 two or three attempts fit in a second.
 
-The commit was `89e1cd1`. Each site had 256 machines with shards and 49 [relay](../docs/architecture.md#paths-between-nodes) machines, all with three
+The commit was `89e1cd1`. Each site had 256 machines with shards and 49 [relay](../docs/contributors/architecture.md#paths-between-nodes) machines, all with three
 nodes and 4 GiB: 2,745 nodes. 84 machines generated the load, and one ran `wold check --cluster`, which found no violation in 25,193 replies.
 
     ./wold deploy --hosts hosts.txt --dir large    # lines of "HOST SITE 3", and "HOST SITE 3 3" for relays
@@ -97,13 +97,13 @@ Up to 96 machines, each has two cores and 8 GiB, and a run lasts 30 s with 25,00
 | 24 | 1,700/s | 40,711 | 99.75%, 87% | 119 / 462 | 266 |
 
 A node's CPU hardly depends on its load, because its loop iterates as often as the cores allow. So CPU per transaction follows
-the rate per machine, and the cost of a larger cluster shows as latency: [messages take more hops](../docs/architecture.md#paths-between-nodes),
+the rate per machine, and the cost of a larger cluster shows as latency: [messages take more hops](../docs/contributors/architecture.md#paths-between-nodes),
 and purchases at hot merchants miss the deadline first. **Prefer few large machines.**
 
 ## Latency on separate machines
 
 One node per site with eight cores, 1,000,000 members, and a generator in each site. This cluster sustained 30,000/s; 60,000 and 80,000/s
-had 99.77 and 99.67%. Runs lasted 20 to 60 s. The tunnel's hops come on top of [the figures on one machine](../docs/benchmarks.md), and **the latency targets are missed.**
+had 99.77 and 99.67%. Runs lasted 20 to 60 s. The tunnel's hops come on top of [the figures on one machine](../docs/operators/benchmarks.md), and **the latency targets are missed.**
 
 | variant, offered/s | p50 at a, b, c (ms) | p99 (ms) | hot within 1 s, p99 (ms) |
 | --- | --- | --- | --- |
@@ -133,14 +133,14 @@ for which the client gave up.
 | Shrink to 6 machines | 90 | 80 / 229 | 1.7 | 0.05% | 0 |
 
 The replacement narrowly misses the target of twice the usual p99. Purchases at hot merchants are 2% of the load and so decide p99, and
-their marks last twice as long until the dead node is replaced ([placement.md](../docs/placement.md#leaders)). From the rebuild on, the third
+their marks last twice as long until the dead node is replaced ([placement.md](../docs/contributors/placement.md#leaders)). From the rebuild on, the third
 site's clients used another site.
 
 ## Sizing
 
-The figures are single runs of the [purchase workload](../docs/workload.md) on KVM guests (AMD EPYC) on a tunnelled network,
+The figures are single runs of the [purchase workload](../docs/contributors/workload.md) on KVM guests (AMD EPYC) on a tunnelled network,
 with TLS and round trips of 40, 60 and 80 ms. CPU is that of Wold's processes; the tunnel used about as much again.
-Size the first two sites alike, because the second leads after a failover. [scale.md](../docs/scale.md) has the latencies.
+Size the first two sites alike, because the second leads after a failover. [scale.md](../docs/operators/scale.md) has the latencies.
 
 ## By rate
 
@@ -164,7 +164,7 @@ Fewer, larger nodes need less: 52, 27 and 26 µs with one per site at 80,000/s. 
 A node on a machine with 32 GiB had about 10 GiB resident.
 
 Each loop sends a frame to each replica peer in each iteration, even at a low rate, and a node sends at most 6,000 frames/s to
-[all other nodes](../docs/architecture.md#paths-between-nodes). Where the network limits packets per second, use few large nodes.
+[all other nodes](../docs/contributors/architecture.md#paths-between-nodes). Where the network limits packets per second, use few large nodes.
 
 ## By item count
 
@@ -181,7 +181,7 @@ node and the page cache together (`memory_mib = 2800`, `loops = 4`). The hypervi
 | CPU per transaction at 7,500/s: leader, followers | 440 µs; 167 and 132 µs |
 
 With event rows the store is larger: 329 million items and a full ledger took about 146 bytes per item. A full
-compaction briefly needs a second copy; [storage.md](../docs/storage.md#memory) has the rule for free space.
+compaction briefly needs a second copy; [storage.md](../docs/contributors/storage.md#memory) has the rule for free space.
 
 ## Data five times the memory
 

@@ -151,7 +151,7 @@ The new nodes' warm-up takes one of their two cores. No other design was tried.
 
 ## With deferred votes and fewer relayed messages
 
-Commit 6f17da2 has the figures of [docs/scale.md](../docs/scale.md). Against 604655a, on other machines:
+Commit 6f17da2 has the figures of [docs/operators/scale.md](../docs/operators/scale.md). Against 604655a, on other machines:
 
 | machines, offered/s | within 1 s: before, after | hot: before, after | p50 ms: before, after |
 | --- | --- | --- | --- |

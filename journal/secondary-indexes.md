@@ -24,7 +24,7 @@ Not built: index units in the `ConsumedCapacity` of writes, which the ledger wou
 
 ## Measurements
 
-The figures and their command are in [docs/indexes.md](../docs/indexes.md#cost). Their spread between rounds exceeds the difference between an index query and a table query.
+The figures and their command are in [docs/applications/indexes.md](../docs/applications/indexes.md#cost). Their spread between rounds exceeds the difference between an index query and a table query.
 Purchases on tables without an index were not timed; their messages and log entries are unchanged, and they pass a few more null checks.
 
 ## Checks

@@ -83,7 +83,7 @@ frames, and fixed periods of 4, 6 and 9 ms were no better. That layout is slower
 ## The rehearsal
 
 50 machines per site, 27 generators and one checker, at 27,000/s with 10.8 million accounts, on commit 9276ce2. The figures are in
-[the manual](../docs/scale.md#one-core-machines). The arithmetic predicted 172 ms, and the result was 220.
+[the manual](../docs/operators/scale.md#one-core-machines). The arithmetic predicted 172 ms, and the result was 220.
 
 - **The cores are full.** A leader machine spent 30% in its node with shards, 5% in the other two, 38% in the tunnel and 8% in steal. Its loop waited for the core twice as long as
   it ran, and completed about 90 iterations/s, so a hop cost about 6 ms instead of 3. Sending and receiving frames was two fifths of that node's CPU.

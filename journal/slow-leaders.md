@@ -88,7 +88,7 @@ All figures here are single runs. Without a fault, one node per site sustained 1
 An idle machine sustained 18,000/s with the `wold` client, the only rate that gave a result there; the `stock` client reached that rate only after a backlog. Four nodes per site had 99.83% at 56,000/s.
 The rates of 16,000, 12,000 and 38,000/s are therefore estimates of 70%, and the first has no measured upper bound.
 
-At those rates, slow disks and packet loss [meet their targets](../docs/failover.md), with no further change aimed at them. Behind a slow disk, nearly every late purchase is hot, and the median rises from 71 to 122 ms.
+At those rates, slow disks and packet loss [meet their targets](../docs/operators/failover.md), with no further change aimed at them. Behind a slow disk, nearly every late purchase is hot, and the median rises from 71 to 122 ms.
 The 44 errors of stock clients beside partition readers were not traced.
 
 **Starvation misses its target.** Four busy processes cost 3.4 and 4.8 s of traffic on the idle machine, where leaders returned during the fault. Those runs recorded no metrics.

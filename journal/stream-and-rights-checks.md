@@ -9,7 +9,7 @@ just before ff5ebb2a (plain use and run 1) and 5c3dc1f8 (the rest).
 | finding | cause | state |
 | --- | --- | --- |
 | `GetRecords` ignored a key's tables and left no log line; `ListStreams` was not filtered. Found by reading | Neither passed `Tables` | Fixed in 5c3dc1f8, and checked there |
-| After `UpdateTable` had enabled the access log, 16 of 16 immediate reads at other nodes left no line. In four trials the last unlogged read came 47 to 90 ms after the response | A gateway uses its cached map. A fence alone would not help: `RequestRouter` resends after `OLD_MAP` without a new preparation | Open, and [documented](../docs/security.md#access-log) |
+| After `UpdateTable` had enabled the access log, 16 of 16 immediate reads at other nodes left no line. In four trials the last unlogged read came 47 to 90 ms after the response | A gateway uses its cached map. A fence alone would not help: `RequestRouter` resends after `OLD_MAP` without a new preparation | Open, and [documented](../docs/operators/security.md#access-log) |
 | After a logged table's deletion, `GetRecords` left no line, nor did a token's replay that returned an item | `Tables` consulted only current tables | Reported against 5c3dc1f8; not checked again |
 | A `LATEST` iterator returned the record of a transaction that was acknowledged just before it, 30 of 30 times. Nothing is lost | It takes the leader's applied position, and writes are installed after the reply | Open at 5c3dc1f8 |
 | An undeleted table's stream stayed disabled, and `table undelete` did not say so | A deletion closes the stream | Reported against ff5ebb2a; not checked again |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Nothing could follow Wold's commits: an outbox that was read by timestamp missed 191 of 775 purchases. [The manual](../docs/streams.md) describes the result.
+Nothing could follow Wold's commits: an outbox that was read by timestamp missed 191 of 775 purchases. [The manual](../docs/applications/streams.md) describes the result.
 Of each set of options below, only the chosen one was built.
 
 ## Decisions

@@ -1,4 +1,4 @@
-# Alert rules for one cluster whose nodes are scraped as job "wold". See docs/monitoring.md.
+# Alert rules for one cluster whose nodes are scraped as job "wold". See docs/operators/monitoring.md.
 groups:
   - name: wold
     rules:

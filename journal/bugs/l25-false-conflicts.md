@@ -36,7 +36,7 @@ The wait was then disabled while two sites had leaders.
 ## Asking the coordinator
 
 A timer cannot tell a late `Resolve` from an undecided transaction, but the coordinator can, or the gateway after a notice.
-`OutcomeQueries` [asks them](../../docs/protocol.md#marks-that-outlast-the-reply), and has no exception for hot items or two leader sites.
+`OutcomeQueries` [asks them](../../docs/contributors/protocol.md#marks-that-outlast-the-reply), and has no exception for hot items or two leader sites.
 The answers that resolve a vote are those of an orphan query and of an early release, so no safety rule changed. It also fixes T5.
 
 **Failed attempt.** The first version asked whenever the holder could have been reported by the write's *arrival*. A query between sites takes as long as the

@@ -85,7 +85,7 @@ with its append to c4 in flight. The successor and c4 elected a leader and repla
 | The successor assumes that its predecessor committed more than the disk holds | After every process crash it would wait for all members, so a crash during a site's outage would stop its shards |
 | Write each entry to the page cache on arrival | The snapshot can hold it in a socket buffer |
 
-**Change of the fault.** The [fault model](../../docs/guarantees.md) excludes a crash directly after a snapshot, and a real snapshot involves none. `MemorySnapshotFault` now postpones the
+**Change of the fault.** The [fault model](../../docs/applications/guarantees.md) excludes a crash directly after a snapshot, and a real snapshot involves none. `MemorySnapshotFault` now postpones the
 snapshot in steps of 10 ms while the machine has unsynced input, and the site that will be isolated has an entry of its shards that the third site lacks.
 Unlike the 50 ms of silence above, this stops no traffic, and leaves all other unsynced entries and votes in the snapshot. No check has changed, and
 `restoredFollowerDoesNotCommitAReplacedEntry` still scripts the excluded case.

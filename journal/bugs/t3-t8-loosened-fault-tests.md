@@ -85,7 +85,7 @@ A model that had made none of these changes read each one.
 | change | verdict |
 | --- | --- |
 | `RecoveryTest.ignoresVotesThatWereRequestedBeforeTheDiskLoss` waits one more round trip (28c27a2) | As strict. The wait belongs to the setup, whose result is asserted, and the assertions about the delayed votes are unchanged |
-| Three tests expect status 500 instead of "in progress", and the retry loops of `NodeTest` and `UpgradeTest` accept both ([L43](l43-in-progress-after-outcome.md)) | As strict: each expects one exact answer, or the exact final outcome, and `InProgressClusterTest` still requires "in progress". The promise is weaker, which docs/guarantees.md did not say |
+| Three tests expect status 500 instead of "in progress", and the retry loops of `NodeTest` and `UpgradeTest` accept both ([L43](l43-in-progress-after-outcome.md)) | As strict: each expects one exact answer, or the exact final outcome, and `InProgressClusterTest` still requires "in progress". The promise is weaker, which docs/applications/guarantees.md did not say |
 | `RecordingClient` records `TABLE_DELETED` as unknown ([H75](h75-replay-without-outcome.md)) | Too wide. Only a transaction's replay needs it, but it also excused an applied plain write or revocation. It now covers transactions alone |
 | The last liveness check resends its token ([H70](h70-liveness-check-conflicts.md)) | As strict. The old client broke the documented retry rule. One timeout of 60 s still covers all tokens |
 | `MemorySnapshotFault` postpones some snapshots ([L3](l3-memory-snapshot.md)) | As strict within the fault model. It excludes only the state in which the simulated crash loses an entry that the restored process commits |

@@ -5,7 +5,7 @@ import wold.item.ValidationException;
 /**
  * Counts the steps of an evaluation, so that no request stalls an event loop. A step is one visited member or element,
  * one searched or counted byte, or {@link #BULK_BYTES_PER_STEP} compared or copied bytes. The count depends only on the
- * program and the item. docs/api.md states the limit.
+ * program and the item. docs/applications/api.md states the limit.
  */
 final class WorkMeter {
     /** The actions of a transaction get equal shares, because all of them may run on one loop. */

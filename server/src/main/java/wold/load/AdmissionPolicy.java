@@ -8,7 +8,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 
 /**
- * Makes every decision of one loop to refuse work for load or capacity; docs/overload.md lists them. A caller passes its
+ * Makes every decision of one loop to refuse work for load or capacity; docs/operators/overload.md lists them. A caller passes its
  * measurements to a {@code check} method, which returns null to admit the work, or else counts and returns the {@link
  * Refusal} that the caller must carry out.
  */

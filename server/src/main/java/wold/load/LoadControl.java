@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 import wold.runtime.LoopContext;
 
 /**
- * One loop's load control; docs/overload.md describes it. Leaders start new writes through the {@link AdmissionQueue}.
+ * One loop's load control; docs/operators/overload.md describes it. Leaders start new writes through the {@link AdmissionQueue}.
  * The time that input waits there, for the loop or for the disk is the queueing delay. It steers the node's {@link
  * AdmissionLevel}, by which each gateway's {@link AdmissionPolicy} refuses the excess.
  */

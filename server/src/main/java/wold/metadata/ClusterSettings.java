@@ -17,7 +17,7 @@ import wold.transaction.support.TransactionSettings;
 public record ClusterSettings(Map<String, Integer> valueByName) {
     public static final ClusterSettings NONE = new ClusterSettings(Map.of());
 
-    /** docs/configuration.md describes each. */
+    /** docs/operators/configuration.md describes each. */
     public enum Setting {
         CLIENT_TIMEOUT_MILLIS(200, 60_000, TransactionSettings.DEFAULT.clientTimeoutMillis()),
         LEADER_SITES(1, 2, PlacementSettings.DEFAULT.leaderSiteCount()),

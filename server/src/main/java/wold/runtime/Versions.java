@@ -2,7 +2,7 @@ package wold.runtime;
 
 /**
  * What this build writes and accepts. A cluster version covers every peer message and everything in a data directory.
- * docs/upgrades.md has the rules for changing either. No field is a compile-time constant, so that a test can build the next
+ * docs/contributors/formats.md has the rules for changing either. No field is a compile-time constant, so that a test can build the next
  * release by replacing this class.
  */
 public final class Versions {

@@ -2,7 +2,7 @@ package wold.check;
 
 import wold.history.Violation.Rule;
 
-/** The rows of the summary. docs/guarantees.md defines each one. */
+/** The rows of the summary. docs/applications/guarantees.md defines each one. */
 enum Promise {
     DURABILITY("commits are durable", "commits"),
     CONSISTENT_READS("reads are atomic and current", "reads"),

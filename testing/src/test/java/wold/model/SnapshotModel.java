@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A randomized model of the snapshot rule in docs/backup.md. A shard is a log whose uncommitted suffix a failover can
+ * A randomized model of the snapshot rule in docs/contributors/snapshots.md. A shard is a log whose uncommitted suffix a failover can
  * truncate. Messages are lost, duplicated and reordered. An item's value is the list of the transactions that wrote it.
  *
  * <p>Run it alone with {@code java SnapshotModel.java SCHEDULE_COUNT}.

@@ -27,7 +27,7 @@ class MainTest {
     void changelogHasThisReleaseAndLinksToTheUpgradeProcedure() {
         assertThat(Path.of("../CHANGELOG.md"))
                 .content()
-                .contains("## " + Versions.RELEASE, "docs/operations.md#upgrading");
-        assertThat(Path.of("../docs/operations.md")).content().contains("# Upgrading\n");
+                .contains("## " + Versions.RELEASE, "docs/operators/upgrades.md#upgrading-from-030-or-earlier");
+        assertThat(Path.of("../docs/operators/upgrades.md")).content().contains("# Upgrading from 0.3.0 or earlier\n");
     }
 }

@@ -13,7 +13,7 @@ import wold.routing.Member;
 import wold.transport.Transport;
 import wold.transport.netty.HostAndPort;
 
-/** A node's configuration file, with the cluster file that it names. docs/operations.md describes every key. */
+/** A node's configuration file, with the cluster file that it names. docs/operators/configuration.md describes every key. */
 public record NodeConfig(
         ClusterConfig cluster,
         NodeIdentity identity,

@@ -5,7 +5,7 @@ import wold.codec.ByteWriter;
 import wold.item.Digest;
 
 /**
- * A shard's latest snapshot. docs/backup.md has the rules.
+ * A shard's latest snapshot. docs/contributors/snapshots.md has the rules.
  *
  * @param token chosen by the client, so that it can repeat its requests
  * @param epoch the same on every shard, and higher than that of every earlier snapshot; 0 before the first

@@ -64,7 +64,7 @@ public final class PeerVersions {
                         otherName,
                         isTooOld
                                 ? "a finalized upgrade cannot be rolled back"
-                                : "see docs/upgrades.md for the supported steps");
+                                : "see docs/operators/upgrades.md for the supported steps");
     }
 
     void recordConflict(int nodeId, String conflict) {

@@ -17,7 +17,7 @@ import wold.simulation.SimulatedMachine;
  * Restores a machine from a memory snapshot while the only other holder of its later commits is isolated.
  *
  * <p>It runs after the other faults have ended, because a restart of a peer makes the restore undetectable. So would a
- * snapshot younger than {@link #MIN_AGE_NANOS} (docs/guarantees.md), and a crash that loses entries which the snapshot
+ * snapshot younger than {@link #MIN_AGE_NANOS} (docs/applications/guarantees.md), and a crash that loses entries which the snapshot
  * holds. The simulator cannot copy a process, so every snapshot comes with a crash: see {@link #canCrashLoseCommit}.
  */
 public final class MemorySnapshotFault {

@@ -24,7 +24,7 @@ public final class KeyCommand {
                             split = ",",
                             defaultValue = "data",
                             description = {
-                                "Groups or single rights (docs/security.md). The default is data.",
+                                "Groups or single rights (docs/operators/security.md). The default is data.",
                                 "Groups: read, write, data (reads and writes), admin, all.",
                                 "Rights: get, query, scan, stream, put, update, delete, condition-check, describe-transaction, cancel-transaction, backup, monitor, manage-tables, manage-keys, manage-cluster."
                             })

@@ -82,7 +82,7 @@ class MonitoringClusterTest {
     @Test
     void exportsEverySeriesThatAlertRulesAndManualName() throws Exception {
         String metrics = fetchMetrics().body();
-        for (String file : List.of("../examples/prometheus/alerts.yml", "../docs/monitoring.md")) {
+        for (String file : List.of("../examples/prometheus/alerts.yml", "../docs/operators/monitoring.md")) {
             List<String> selectors = SERIES.matcher(Files.readString(Path.of(file)))
                     .results()
                     .map(MatchResult::group)

@@ -30,7 +30,7 @@ class SystemdUnitTest {
     @Test
     void trustsARebootedDiskOnlyWithTheVariableOfTheManual() throws IOException {
         installLauncher();
-        String[] assignment = findText("../docs/operations.md", "systemctl set-environment (\\S+)")
+        String[] assignment = findText("../docs/operators/recovery.md", "systemctl set-environment (\\S+)")
                 .split("=", 2);
         var options =
                 LocalClusterTest.OPTIONS.withLoopCount(1).withShardCount(2).withBasePort(FreePorts.findRange(6));
