@@ -136,7 +136,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 
 ## Bugs
 
-Each entry has who found the bug, its symptom, cause, fix and test. The [known issues](../README.md#known-issues) list those that are open.
+Each entry has who found the bug, its symptom, cause, fix and test. The [known issues](../docs/known-issues.md) list those that are open.
 
 ### Lost data and wrong answers
 

@@ -6,7 +6,7 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 
 /**
- * The transfer of the hashes from {@code splitHash} on from {@code parent} to the new group {@code child} (docs/splits.md).
+ * The transfer of the hashes from {@code splitHash} on from {@code parent} to the new group {@code child} (docs/contributors/splits.md).
  *
  * @param initialVoters the child's first configuration
  * @param timestamp separates the parent's stream records from the child's; 0 while the phase is COPYING

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * A model of one shard split (docs/splits.md). Each shard's log is its committed state, except for the parent's Split,
+ * A model of one shard split (docs/contributors/splits.md). Each shard's log is its committed state, except for the parent's Split,
  * which a failover can lose. All items move to the child, and so do the even tokens. Batches are lost, repeated and reordered,
  * and senders choose their shard at random, as with any outdated range table.
  */

@@ -39,7 +39,7 @@ import wold.transaction.backup.SnapshotClient;
 import wold.transaction.backup.SnapshotResult;
 import wold.transaction.backup.SnapshotResult.Failure;
 
-/** The snapshot operations on one loop. docs/operators/backup.md describes their members. */
+/** The snapshot operations on one loop. docs/contributors/snapshots.md describes their members. */
 public final class SnapshotApi {
     public static final int MAX_LEASE_SECONDS = 3600;
 

@@ -24,7 +24,7 @@ import wold.transaction.replica.AppliedRange.PastSplit;
 import wold.transaction.replica.ShardLeader;
 
 /**
- * Runs one split on its parent's leader, for one term (docs/splits.md). Nothing before {@link Command.Split} is logged in the
+ * Runs one split on its parent's leader, for one term (docs/contributors/splits.md). Nothing before {@link Command.Split} is logged in the
  * parent, so a new leader without that entry serves the whole range, and starts a new session.
  */
 final class SplitParent {
