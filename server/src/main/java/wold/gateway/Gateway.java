@@ -40,7 +40,7 @@ public final class Gateway {
             HttpMemory nodeMemory,
             AccessLog.Sink accessLogSink) {
         accessLog = new AccessLog(context.clock(), accessLogSink);
-        api = new Api(context, database, catalog, scope);
+        api = new Api(context, database, catalog, scope, settings.encryptsFiles());
         extensions
                 .adminOperations()
                 .forEach(

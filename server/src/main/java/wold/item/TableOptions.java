@@ -14,20 +14,15 @@ import java.util.TreeMap;
  * @param logsAccess whether the access log records each request that names the table
  */
 public record TableOptions(
-        Map<String, String> tags, boolean requiresInvocationId, boolean logsAccess, WarmThroughput warmThroughput) {
-    /** The throughput is that which DynamoDB reports for a new table. */
-    public static final TableOptions DEFAULT =
-            new TableOptions(Map.of(), false, false, new WarmThroughput(12_000, 4_000));
-
-    /** Units per second. They have no effect, and are kept because provisioning tools compare them with their configuration. */
-    public record WarmThroughput(int readUnits, int writeUnits) {}
+        Map<String, String> tags, boolean requiresInvocationId, boolean logsAccess, Provisioning provisioning) {
+    public static final TableOptions DEFAULT = new TableOptions(Map.of(), false, false, Provisioning.NONE);
 
     public TableOptions {
         tags = Collections.unmodifiableMap(new TreeMap<>(tags));
     }
 
     public TableOptions withTags(Map<String, String> newTags) {
-        return new TableOptions(newTags, requiresInvocationId, logsAccess, warmThroughput);
+        return new TableOptions(newTags, requiresInvocationId, logsAccess, provisioning);
     }
 
     public int sumTagBytes() {

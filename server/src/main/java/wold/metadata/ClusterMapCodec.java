@@ -19,6 +19,7 @@ import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
 import wold.item.ConflictMode;
 import wold.item.IndexDefinition;
+import wold.item.Provisioning;
 import wold.item.RestorePoint;
 import wold.item.ShardRanges;
 import wold.item.TableDefinition;
@@ -341,10 +342,8 @@ public final class ClusterMapCodec {
 
     private static void writeOptions(ByteWriter writer, TableOptions options) {
         writeTags(writer, options.tags());
-        writer.writeBoolean(options.requiresInvocationId())
-                .writeBoolean(options.logsAccess())
-                .writeVarint(options.warmThroughput().readUnits())
-                .writeVarint(options.warmThroughput().writeUnits());
+        writer.writeBoolean(options.requiresInvocationId()).writeBoolean(options.logsAccess());
+        options.provisioning().writeTo(writer);
     }
 
     static Map<String, String> readTags(ByteReader reader) {
@@ -357,10 +356,7 @@ public final class ClusterMapCodec {
 
     private static TableOptions readOptions(ByteReader reader) {
         return new TableOptions(
-                readTags(reader),
-                reader.readBoolean(),
-                reader.readBoolean(),
-                new TableOptions.WarmThroughput(reader.readVarint(), reader.readVarint()));
+                readTags(reader), reader.readBoolean(), reader.readBoolean(), Provisioning.readFrom(reader));
     }
 
     static TableDefinition readTable(ByteReader reader) {

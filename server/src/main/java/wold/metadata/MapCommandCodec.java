@@ -13,6 +13,7 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.ConflictMode;
 import wold.item.HashRange;
+import wold.item.Provisioning;
 import wold.item.ShardSplit;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
@@ -246,8 +247,7 @@ final class MapCommandCodec {
                 writeNullable(writer, settings.conflictMode(), MapCommandCodec::writeEnum);
                 writeNullable(writer, settings.requiresInvocationId(), ByteWriter::writeBoolean);
                 writeNullable(writer, settings.logsAccess(), ByteWriter::writeBoolean);
-                writeNullable(writer, settings.warmReadUnits(), ByteWriter::writeInt);
-                writeNullable(writer, settings.warmWriteUnits(), ByteWriter::writeInt);
+                settings.provisioning().writeTo(writer);
             }
             case TableUpdate.TimeToLive timeToLive -> {
                 writeEnum(writer, UpdateType.TIME_TO_LIVE);
@@ -274,8 +274,7 @@ final class MapCommandCodec {
                         readNullable(reader, source -> source.readEnum(ConflictMode.values())),
                         readNullable(reader, ByteReader::readBoolean),
                         readNullable(reader, ByteReader::readBoolean),
-                        readNullable(reader, ByteReader::readInt),
-                        readNullable(reader, ByteReader::readInt));
+                        Provisioning.readFrom(reader));
             case TIME_TO_LIVE -> new TableUpdate.TimeToLive(reader.readBoolean(), readString(reader));
             case STREAM -> new TableUpdate.StreamChange(readView(reader), readUpdate(reader));
             case TAGS ->

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.item.ConflictMode;
+import wold.item.Provisioning;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableOptions;
@@ -20,8 +21,7 @@ public sealed interface TableUpdate {
             @Nullable ConflictMode conflictMode,
             @Nullable Boolean requiresInvocationId,
             @Nullable Boolean logsAccess,
-            @Nullable Integer warmReadUnits,
-            @Nullable Integer warmWriteUnits)
+            Provisioning provisioning)
             implements TableUpdate {
         @Override
         public TableDefinition applyTo(TableDefinition table) {
@@ -34,13 +34,7 @@ public sealed interface TableUpdate {
                             options.tags(),
                             Objects.requireNonNullElse(requiresInvocationId, options.requiresInvocationId()),
                             Objects.requireNonNullElse(logsAccess, options.logsAccess()),
-                            new TableOptions.WarmThroughput(
-                                    Objects.requireNonNullElse(
-                                            warmReadUnits,
-                                            options.warmThroughput().readUnits()),
-                                    Objects.requireNonNullElse(
-                                            warmWriteUnits,
-                                            options.warmThroughput().writeUnits()))));
+                            options.provisioning().withChanges(provisioning)));
         }
     }
 

@@ -50,12 +50,11 @@ class AdminApiTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            StreamSpecification | {'StreamEnabled':false,'StreamViewType':'KEYS_ONLY'} | {'StreamEnabled':true}
+            StreamSpecification | {'StreamEnabled':false,'StreamViewType':''} | {'StreamEnabled':true}
             SSESpecification | {'Enabled':false} | {'Enabled':true}
             SSESpecification | {} | {'SSEType':'KMS'}
-            TableClass | 'STANDARD' | 'STANDARD_INFREQUENT_ACCESS'
             LocalSecondaryIndexes | [] | [{}]
-            OnDemandThroughput | {'MaxReadRequestUnits':-1} | {'MaxReadRequestUnits':5}
+            OnDemandThroughput | {'MaxReadRequestUnits':-1} | {'MaxReadRequestUnits':-2}
             """)
     void acceptsSettingOnlyIfItRequestsNoFeature(String name, String acceptedValue, String refusedValue) {
         for (String operation : List.of("CreateTable", "UpdateTable")) {

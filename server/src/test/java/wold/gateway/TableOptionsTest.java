@@ -57,6 +57,49 @@ class TableOptionsTest {
     }
 
     @Test
+    void describesTheBillingModeAndOnlyItsThroughput() {
+        JsonNode table = updateTable(
+                "'OnDemandThroughput':{'MaxWriteRequestUnits':7},'TableClass':'STANDARD_INFREQUENT_ACCESS'");
+        assertThat(table.get("OnDemandThroughput"))
+                .isEqualTo(parseJson("{'MaxReadRequestUnits':-1,'MaxWriteRequestUnits':7}"));
+
+        table = updateTable(
+                "'BillingMode':'PROVISIONED','ProvisionedThroughput':{'ReadCapacityUnits':3,'WriteCapacityUnits':4}");
+        assertThat(table.at("/BillingModeSummary/BillingMode").asString()).isEqualTo("PROVISIONED");
+        assertThat(table.get("ProvisionedThroughput"))
+                .isEqualTo(parseJson("{'ReadCapacityUnits':3,'WriteCapacityUnits':4,'NumberOfDecreasesToday':0}"));
+        assertThat(table.has("OnDemandThroughput")).isFalse();
+
+        table = updateTable("'BillingMode':'PAY_PER_REQUEST','OnDemandThroughput':{'MaxWriteRequestUnits':-1}");
+        assertThat(table.at("/BillingModeSummary/BillingMode").asString()).isEqualTo("PAY_PER_REQUEST");
+        assertThat(table.at("/ProvisionedThroughput/ReadCapacityUnits").asInt(-1))
+                .isZero();
+        assertThat(table.has("OnDemandThroughput")).isFalse();
+        assertThat(table.at("/TableClassSummary/TableClass").asString()).isEqualTo("STANDARD_INFREQUENT_ACCESS");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'BillingMode':'PROVISIONED' | must both be specified
+            'ProvisionedThroughput':{'ReadCapacityUnits':0,'WriteCapacityUnits':1} | must both be specified
+            'BillingMode':'PAY_PER_REQUEST','ProvisionedThroughput':{'ReadCapacityUnits':1,'WriteCapacityUnits':1} | Neither
+            'TableClass':'standard' | Invalid table-class
+            'SSESpecification':{'Enabled':true} | no master_key_file
+            'SSESpecification':{'Enabled':true,'KMSMasterKeyId':'alias/a'} | KMSMasterKeyId is not supported
+            """)
+    void refusesSettingsThatCouldNotBeDescribedTruthfully(String members, String expectedError) {
+        assertThat(fixture.call("UpdateTable", "{'TableName':'accounts'," + members + "}")
+                        .getText())
+                .contains("ValidationException", expectedError);
+    }
+
+    private JsonNode updateTable(String members) {
+        return fixture.call("UpdateTable", "{'TableName':'accounts'," + members + "}")
+                .getJson()
+                .required("TableDescription");
+    }
+
+    @Test
     void returnsTheConfiguredWarmThroughput() {
         fixture.call("UpdateTable", "{'TableName':'accounts','WarmThroughput':{'WriteUnitsPerSecond':9000}}");
 

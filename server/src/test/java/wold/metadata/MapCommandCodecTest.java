@@ -9,6 +9,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import wold.item.ConflictMode;
 import wold.item.HashRange;
+import wold.item.Provisioning;
 import wold.item.ShardSplit;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
@@ -41,7 +42,18 @@ class MapCommandCodecTest {
                 new MapCommand.CompleteStream(
                         7, StreamDefinition.State.DISABLING, new StreamDefinition.Bounds(1, 2, 3)),
                 new MapCommand.UpdateTable(
-                        "orders", id, new TableUpdate.Settings(true, ConflictMode.PIPELINED, null, true, 3, 4)),
+                        "orders",
+                        id,
+                        new TableUpdate.Settings(
+                                true,
+                                ConflictMode.PIPELINED,
+                                null,
+                                true,
+                                new Provisioning(Map.of(
+                                        Provisioning.Setting.WARM_READ_UNITS,
+                                        3,
+                                        Provisioning.Setting.INFREQUENT_ACCESS,
+                                        0)))),
                 new MapCommand.UpdateTable("orders", id, new TableUpdate.TimeToLive(true, "t")),
                 new MapCommand.UpdateTable("orders", id, new TableUpdate.Tags(Map.of("a", "b"), List.of("c"))),
                 new MapCommand.DeleteTable("orders", id),

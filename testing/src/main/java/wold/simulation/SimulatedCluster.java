@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import wold.catalog.Catalog;
 import wold.gateway.log.AccessLog;
 import wold.item.ConflictMode;
+import wold.item.Provisioning;
 import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
@@ -217,7 +218,7 @@ public final class SimulatedCluster {
     public void setConflictMode(TableDefinition table, ConflictMode mode, Runnable callback) {
         callCatalog(
                 (catalog, answer) -> catalog.updateTable(
-                        table, new TableUpdate.Settings(null, mode, null, null, null, null), _ -> {}, answer),
+                        table, new TableUpdate.Settings(null, mode, null, null, Provisioning.NONE), _ -> {}, answer),
                 (_, _) -> {
                     scheduler.recordEvent("table.conflictMode." + mode, table.name());
                     callback.run();

@@ -31,7 +31,12 @@ public final class Api {
     private final Set<AsciiString> extensionTargets = new HashSet<>();
 
     public Api(LoopContext loop, Database database, Catalog catalog, ArnScope scope) {
-        context = ApiContext.create(database, catalog, scope, loop);
+        this(loop, database, catalog, scope, false);
+    }
+
+    /** Only a node that {@code encryptsFiles} accepts a table that requests encryption. */
+    public Api(LoopContext loop, Database database, Catalog catalog, ArnScope scope, boolean encryptsFiles) {
+        context = ApiContext.create(database, catalog, scope, encryptsFiles, loop);
         keyUses = new KeyUseRecorder(catalog, loop);
         ApiOperation.listOperations().forEach(this::addOperation);
     }

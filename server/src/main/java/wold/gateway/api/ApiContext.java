@@ -17,9 +17,11 @@ public record ApiContext(
         ExpressionCompiler compiler,
         RequestDigests digests,
         JsonReader json,
-        LoopPatterns patterns) {
+        LoopPatterns patterns,
+        boolean encryptsFiles) {
 
-    static ApiContext create(Database database, Catalog catalog, ArnScope scope, LoopContext loop) {
+    static ApiContext create(
+            Database database, Catalog catalog, ArnScope scope, boolean encryptsFiles, LoopContext loop) {
         return new ApiContext(
                 database,
                 catalog,
@@ -29,6 +31,7 @@ public record ApiContext(
                 new ExpressionCompiler(),
                 new RequestDigests(),
                 new JsonReader(),
-                LoopPatterns.create());
+                LoopPatterns.create(),
+                encryptsFiles);
     }
 }

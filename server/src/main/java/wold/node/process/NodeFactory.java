@@ -22,6 +22,7 @@ import wold.node.NodeEnvironment;
 import wold.node.NodeIdentity;
 import wold.node.NodeSettings;
 import wold.node.StartupException;
+import wold.node.config.MasterKeySource;
 import wold.node.config.NodeConfig;
 import wold.node.config.Resources;
 import wold.node.tls.TlsReloader;
@@ -83,7 +84,8 @@ final class NodeFactory {
                 GatewaySettings.DEFAULT.maxInFlightRequests(),
                 HttpSettings.DEFAULT.withClientLimits(
                         Math.max(1, connectionLimit),
-                        config.cluster().settings().getValue(ClusterSettings.Setting.CLIENT_TIMEOUT_MILLIS)));
+                        config.cluster().settings().getValue(ClusterSettings.Setting.CLIENT_TIMEOUT_MILLIS)),
+                !(config.masterKeySource() instanceof MasterKeySource.None));
     }
 
     static Node openNode(

@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
@@ -42,8 +44,7 @@ record TableSchema(
         @JsonSetter(nulls = Nulls.SET) @Nullable Boolean restored,
         @JsonSetter(nulls = Nulls.SET) @Nullable Integer settingsVersion,
         @JsonSetter(nulls = Nulls.SET) @Nullable Map<String, JsonNode> options) {
-    private static final List<String> OPTION_NAMES =
-            List.of("AccessLogEnabled", "InvocationIdRequired", "Tags", "WarmThroughput");
+    private static final List<String> OPTION_NAMES = List.of("AccessLogEnabled", "InvocationIdRequired", "Tags");
     private static final String LOCAL_INDEXES = "LocalSecondaryIndexes";
     private static final String NOT_FOUND = "ResourceNotFoundException";
 
@@ -82,10 +83,15 @@ record TableSchema(
     }
 
     private static Map<String, JsonNode> readOptions(JsonNode table) {
-        if (table.path("WarmThroughput") instanceof ObjectNode throughput) {
-            throughput.remove("Status");
+        Map<String, JsonNode> options = new HashMap<>(readThroughputs(table));
+        Stream.of(table.path("BillingModeSummary"), table.path("TableClassSummary"))
+                .flatMap(summary -> summary.properties().stream())
+                .filter(member -> member.getValue().isString())
+                .forEach(member -> options.put(member.getKey(), member.getValue()));
+        if (table.has("SSEDescription")) {
+            options.put(
+                    "SSESpecification", JsonNodeFactory.instance.objectNode().put("Enabled", true));
         }
-        Map<String, JsonNode> options = new HashMap<>();
         OPTION_NAMES.stream().filter(table::has).forEach(option -> options.put(option, table.get(option)));
         if (table.has(LOCAL_INDEXES)) {
             table.get(LOCAL_INDEXES)
@@ -93,6 +99,17 @@ record TableSchema(
             List.of(LOCAL_INDEXES, "AttributeDefinitions").forEach(option -> options.put(option, table.get(option)));
         }
         return options;
+    }
+
+    /** Returns the throughputs in the description of a table or index, without the members that a request cannot have. */
+    private static Map<String, JsonNode> readThroughputs(JsonNode description) {
+        Map<String, JsonNode> throughputs = new HashMap<>();
+        description.forEachEntry((member, value) -> {
+            if (member.endsWith("Throughput")) {
+                throughputs.put(member, ((ObjectNode) value).remove(List.of("Status", "NumberOfDecreasesToday")));
+            }
+        });
+        return throughputs;
     }
 
     static List<String> listTableNames(ClusterClient cluster) {
@@ -111,8 +128,6 @@ record TableSchema(
         Map<String, Object> request = new HashMap<>(Map.of(
                 "TableName",
                 targetName,
-                "BillingMode",
-                "PAY_PER_REQUEST",
                 "AttributeDefinitions",
                 keys.stream()
                         .map(key -> Map.of("AttributeName", key.name(), "AttributeType", key.type()))

@@ -20,6 +20,7 @@ import wold.item.TableDefinition.KeyType;
 import wold.item.TableOptions;
 import wold.item.ValidationException;
 import wold.metadata.MapStatus;
+import wold.metadata.TableUpdate;
 
 /** CreateTable. The table serves as soon as the call returns. */
 public final class CreateTableRequest implements Runnable {
@@ -57,13 +58,17 @@ public final class CreateTableRequest implements Runnable {
         tableName = call.getContext().tables().resolveName(tableName);
         roles = Parameters.require(roles, "KeySchema");
         types = Parameters.require(types, "AttributeDefinitions");
+        TableUpdate options = settings.createUpdate(call, null, null);
         if (roles.size() > types.size()) {
             throw new ValidationException("Invalid KeySchema: Some index key attribute have no definition");
         }
         List<KeyAttribute> keys = KeyDefinitions.resolveKeys(roles, types);
         stream = settings.getStream(tableName);
+        if (stream != null) {
+            stream.checkForNewTable();
+        }
         long nowMillis = call.getContext().loop().clock().getWallMillis();
-        definition = settings.applyTo(new TableDefinition(
+        definition = options.applyTo(new TableDefinition(
                         0,
                         tableName,
                         keys.getFirst(),

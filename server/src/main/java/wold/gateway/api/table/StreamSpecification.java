@@ -15,24 +15,25 @@ import wold.item.ValidationException;
 import wold.metadata.TableUpdate;
 
 /** The member StreamSpecification. Without a {@code view}, the stream is disabled. */
-record StreamSpecification(@Nullable StreamView view) {
+record StreamSpecification(@Nullable StreamView view, boolean hasUnusedView) {
     static StreamSpecification readFrom(JsonReader json) {
         json.beginObject();
         Boolean isEnabled = null;
         int viewOffset = -1;
+        boolean hasView = false;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "StreamEnabled" -> isEnabled = json.readBoolean();
                 case "StreamViewType" -> {
                     viewOffset = json.findNextToken();
-                    json.readString();
+                    hasView = !json.readString().isEmpty();
                 }
                 default -> throw json.createUnsupportedError();
             }
         }
         if ((isEnabled == null && viewOffset < 0)
                 || !Parameters.require(isEnabled, "StreamSpecification.StreamEnabled")) {
-            return new StreamSpecification(null);
+            return new StreamSpecification(null, hasView);
         }
         if (viewOffset < 0) {
             throw ValidationException.createForParameter(
@@ -43,7 +44,14 @@ record StreamSpecification(@Nullable StreamView view) {
         json.setPosition(viewOffset);
         StreamView view = json.readEnum(StreamView.values());
         json.setPosition(endOffset);
-        return new StreamSpecification(view);
+        return new StreamSpecification(view, false);
+    }
+
+    void checkForNewTable() {
+        if (hasUnusedView) {
+            throw ValidationException.createForParameter(
+                    "Table is being created with a stream disabled, UpdateViewType should not be specified");
+        }
     }
 
     /** Writes the members of a table's description that concern its latest stream. */

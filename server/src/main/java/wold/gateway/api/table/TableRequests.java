@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 import wold.catalog.Catalog;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
@@ -101,7 +100,7 @@ public final class TableRequests {
             throw new ValidationException(
                     "At least one of DeletionProtectionEnabled, ConflictMode or another table setting is required");
         }
-        TableUpdate otherUpdate = sharedSettings.createUpdate(settings.deletionProtected, settings.conflictMode);
+        TableUpdate otherUpdate = sharedSettings.createUpdate(call, settings.deletionProtected, settings.conflictMode);
         StreamSpecification stream = sharedSettings.getStream(target.name());
         TableUpdate update = stream == null ? otherUpdate : new TableUpdate.StreamChange(stream.view(), otherUpdate);
         return () -> updateTable(call, target, update, table -> {
@@ -238,24 +237,8 @@ public final class TableRequests {
 
             TableSettings.writeOptions(json, table);
             StreamSpecification.writeMembers(json, call, table);
-            writeBilling(json, creationSeconds);
+            ProvisioningMembers.writeTableMembers(json, table.options().provisioning(), creationSeconds);
             json.writeEndObject();
         });
-    }
-
-    /** Writes the members of an on-demand table of the standard class. */
-    private static void writeBilling(JsonGenerator json, BigDecimal creationSeconds) {
-        json.writeObjectPropertyStart("BillingModeSummary")
-                .writeStringProperty("BillingMode", "PAY_PER_REQUEST")
-                .writeNumberProperty("LastUpdateToPayPerRequestDateTime", creationSeconds)
-                .writeEndObject();
-        json.writeObjectPropertyStart("ProvisionedThroughput")
-                .writeNumberProperty("NumberOfDecreasesToday", 0)
-                .writeNumberProperty("ReadCapacityUnits", 0)
-                .writeNumberProperty("WriteCapacityUnits", 0)
-                .writeEndObject();
-        json.writeObjectPropertyStart("TableClassSummary")
-                .writeStringProperty("TableClass", "STANDARD")
-                .writeEndObject();
     }
 }
