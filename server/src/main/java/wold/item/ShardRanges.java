@@ -60,14 +60,14 @@ public final class ShardRanges {
         shardByRangeIndex = shards.clone();
         shardByOrdinal = Arrays.stream(shards).sorted().toArray();
         splits.stream()
-                .filter(split -> split.phase() != ShardSplit.Phase.COPYING)
+                .filter(ShardSplit::isPublished)
                 .forEach(split -> shardByOrdinal[split.ordinal()] = split.child());
         this.splits = List.copyOf(splits);
         rangeIndexByShard = new int
                 [shards.length
                         + 1
                         + (int) splits.stream()
-                                .filter(split -> split.phase() == ShardSplit.Phase.COPYING)
+                                .filter(split -> !split.isPublished())
                                 .count()];
         Arrays.fill(rangeIndexByShard, -1);
         for (int index = 0; index <= shards.length; index++) {
@@ -126,7 +126,22 @@ public final class ShardRanges {
         return shard >= 0 && shard < getGroupCount() && shard != metadataShard && rangeIndexByShard[shard] >= 0;
     }
 
-    /** Returns the ids of the data shards in ascending order. */
+    /** Returns whether requests can address {@code shard}, which excludes the unpublished child of a split. */
+    public boolean isPublished(int shard) {
+        return shard == metadataShard || isDataShard(shard);
+    }
+
+    public boolean isAbandoned(int shard) {
+        ShardSplit split = findSplit(shard);
+        return split != null && split.phase() == ShardSplit.Phase.ABANDONED;
+    }
+
+    /** Returns the ids of the groups that have replicas, in ascending order. */
+    public IntStream streamGroups() {
+        return IntStream.range(0, getGroupCount()).filter(shard -> !isAbandoned(shard));
+    }
+
+    /** Returns the ids of the data shards in the order of their ordinals. */
     public IntStream streamDataShards() {
         return Arrays.stream(shardByOrdinal);
     }
@@ -140,9 +155,7 @@ public final class ShardRanges {
     }
 
     public List<ShardSplit> listUnfinishedSplits() {
-        return splits.stream()
-                .filter(split -> split.phase() != ShardSplit.Phase.FINISHED)
-                .toList();
+        return splits.stream().filter(ShardSplit::isUnfinished).toList();
     }
 
     /** Returns the split that creates {@code child}; null for an initial or unknown group. */
@@ -162,7 +175,7 @@ public final class ShardRanges {
 
         Map<Long, Integer> shardByStartHash = new TreeMap<>();
         streamDataShards().forEach(shard -> shardByStartHash.put(getRange(shard).start(), shard));
-        if (split.phase() != ShardSplit.Phase.COPYING) {
+        if (split.isPublished()) {
             shardByStartHash.put(split.splitHash(), split.child());
         }
         return new ShardRanges(

@@ -9,19 +9,31 @@ import wold.codec.ByteWriter;
  * The transfer of the hashes from {@code splitHash} on from {@code parent} to the new group {@code child} (docs/contributors/splits.md).
  *
  * @param initialVoters the child's first configuration
- * @param timestamp separates the parent's stream records from the child's; 0 while the phase is COPYING
+ * @param timestamp separates the parent's stream records from the child's; 0 before the publication, and the wall-clock milliseconds of an abandonment
  * @param ordinal the child's, from its publication on
  */
 public record ShardSplit(
         int parent, int child, long splitHash, List<Integer> initialVoters, Phase phase, long timestamp, int ordinal) {
     /** The ordinals are stored. */
     public enum Phase {
-        /** The range table gives the child no range. */
+        /** The range table gives the child no range. Only this phase can lead to ABANDONED. */
         COPYING,
+        /** All voters of the child have been current, and the parent may give up the range. */
+        COPIED,
         /** The parent has given up the range, and keeps its rows. */
         PUBLISHED,
         /** The child needs nothing more from the parent. */
-        FINISHED
+        FINISHED,
+        /** The parent keeps the range. The child's replicas are deleted, and its id is never used again. */
+        ABANDONED
+    }
+
+    public boolean isPublished() {
+        return phase == Phase.PUBLISHED || phase == Phase.FINISHED;
+    }
+
+    public boolean isUnfinished() {
+        return phase != Phase.FINISHED && phase != Phase.ABANDONED;
     }
 
     public ShardSplit withProgress(Phase newPhase, long newTimestamp) {

@@ -35,6 +35,11 @@ public final class MapPlacement implements ShardPlacement {
     }
 
     @Override
+    public boolean isAbandoned(int shard) {
+        return cache.getMap().topology().getRanges().isAbandoned(shard);
+    }
+
+    @Override
     public int getSite(int nodeId) {
         Topology topology = cache.getMap().topology();
         NodeEntry node = topology.getNode(nodeId);

@@ -113,7 +113,7 @@ public record NodeStatus(
     /** Returns false for a replica that is moving in, is a leftover or has no range yet: no request depends on it. */
     private boolean isSettled(int shard) {
         Topology topology = map.topology();
-        return (topology.getRanges().isDataShard(shard) || shard == topology.getMetadataShard())
+        return topology.getRanges().isPublished(shard)
                 && topology.isCandidate(shard, self.id())
                 && topology.getMoves().stream()
                         .noneMatch(move -> move.shard() == shard && topology.getTargetId(move) == self.id());

@@ -11,10 +11,9 @@ import wold.metadata.MapChange.Outcome;
 import wold.metadata.MapCommand;
 import wold.metadata.MapRequest;
 import wold.metadata.Streams;
-import wold.placement.controller.SplitPlanner;
 
 /** Passes each {@link MapCommand} to its rule. */
-record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis, IntPredicate isLive) {
+record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis, IntPredicate canHoldNewGroup) {
     Outcome executeCommand(ClusterMap map, MapRequest request) {
         var catalog = new CatalogChanges(context, request.requester(), clusterMillis.getAsLong());
         return switch (request.command()) {
@@ -45,9 +44,10 @@ record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis, In
                 Outcome.accept(map.withSettings(initial.settings().withValues(map.settings())));
             case MapCommand.UpdateSettings update ->
                 Outcome.accept(map.withSettings(map.settings().withValues(update.settings())));
-            case MapCommand.StartSplit start -> SplitCommands.startSplit(map, start, isLive);
-            case MapCommand.AdvanceSplit advance ->
-                Outcome.accept(map.withTopology(SplitPlanner.recordProgress(map.topology(), advance)));
+            case MapCommand.StartSplit start ->
+                SplitCommands.startSplit(
+                        map, start, canHoldNewGroup, context.loop().clock().getWallMillis());
+            case MapCommand.AdvanceSplit advance -> SplitCommands.advanceSplit(map, advance);
             case MapCommand.AddNode add -> MembershipChanges.addNode(map, add.member());
             case MapCommand.RemoveNode remove -> MembershipChanges.removeNode(map, remove.name(), remove.member());
             case MapCommand.UpdateSite update -> MembershipChanges.updateSite(map, update);

@@ -104,9 +104,9 @@ public final class PlacementHost implements MessageHandler, Membership {
                 context,
                 mapWriter,
                 new MapCommandExecutor(
-                                context,
-                                database::getClusterMillis,
-                                nodeId -> liveness != null && liveness.isLive(nodeId))::executeCommand);
+                        context,
+                        database::getClusterMillis,
+                        nodeId -> liveness != null && liveness.canHoldNewGroup(nodeId))::executeCommand);
         transitions = new TableTransitions(context, database, metadata);
         siteClocks = new SiteClocks(context, collaborators.peers());
         catalog = new MapCatalog(context, database, metadata, transitions, siteClocks, null);

@@ -24,14 +24,15 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
     /** About 5,000 purchases per second, which leaves a loop several shards to balance. */
     private static final long MAX_ENTRIES_PER_SECOND = 30_000;
 
-    static MapChange.Outcome startSplit(ClusterMap map, MapCommand.StartSplit command, IntPredicate isLive) {
+    static MapChange.Outcome startSplit(
+            ClusterMap map, MapCommand.StartSplit command, IntPredicate canHoldNewGroup, long wallMillis) {
         Topology topology = map.topology();
         int shard = command.shard();
         if (!topology.getRanges().isDataShard(shard)) {
             return new MapChange.Outcome(map, MapStatus.NOT_FOUND);
         }
         // The first election of the child can need every voter.
-        if (!Arrays.stream(topology.getReplicas(shard)).allMatch(isLive)
+        if (!Arrays.stream(topology.getReplicas(shard)).allMatch(canHoldNewGroup)
                 || !SplitPlanner.canSplit(topology.getRanges(), shard)
                 || (command.measuredRange() != null
                         && !command.measuredRange().equals(topology.getRanges().getRange(shard)))) {
@@ -40,7 +41,15 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
         return MapChange.Outcome.accept(map.withTopology(
                 command.measuredRange() == null
                         ? SplitPlanner.startSplit(topology, shard)
-                        : SplitPlanner.startAutomaticSplit(topology, shard)));
+                        : SplitPlanner.startAutomaticSplit(topology, shard, wallMillis)));
+    }
+
+    /** The map decides between a leader that abandons a split and another one that is about to hand over its range. */
+    static MapChange.Outcome advanceSplit(ClusterMap map, MapCommand.AdvanceSplit command) {
+        ShardRanges ranges = map.topology().getRanges();
+        return ranges.findSplit(command.child()) == null || ranges.isAbandoned(command.child())
+                ? new MapChange.Outcome(map, MapStatus.NOT_FOUND)
+                : MapChange.Outcome.accept(map.withTopology(SplitPlanner.recordProgress(map.topology(), command)));
     }
 
     @Override

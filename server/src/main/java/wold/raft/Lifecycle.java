@@ -212,7 +212,7 @@ public final class Lifecycle {
         return objection;
     }
 
-    private void removeReplica(Configuration removalConfiguration) {
+    void removeReplica(Configuration removalConfiguration) {
         group.transitionToRemoved(removalConfiguration);
         closeState();
         group.log.reset(0, 0);

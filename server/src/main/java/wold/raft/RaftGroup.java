@@ -134,6 +134,13 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
+    public boolean hasOnlyCurrentVoters() {
+        return leader != null
+                && leader.listMemberIds(member -> member.isVoter() && !member.isCaughtUp())
+                        .isEmpty();
+    }
+
+    @Override
     public boolean lacksQuorumSpace() {
         return leader != null && leader.lacksQuorumSpace();
     }
@@ -543,6 +550,9 @@ public final class RaftGroup implements Replica {
 
     /** The periodic work, several times per heartbeat interval. */
     void runMaintenance(long logShareBytes) {
+        if ((isReady() || isObsolete()) && loop.placement.isAbandoned(shard)) {
+            lifecycle.removeReplica(configuration);
+        }
         if (isReady()) {
             monitorVoters();
             quorumPin.runMaintenance();

@@ -98,7 +98,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.diskTrust = diskTrust;
         loop.storage.start(this);
         for (int shard = loop.context.loopIndex(); shard < loop.knownGroupCount; shard += loop.context.loopCount()) {
-            if (loop.getInitialConfiguration(shard).isVoter(loop.nodeId)) {
+            if (isInitialVoter(shard)) {
                 getOrCreateGroup(shard);
             }
         }
@@ -114,11 +114,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             RaftGroup group = findGroup(shard);
             if (group != null) {
                 group.lifecycle.loadReplica();
-            } else if (shard % loop.context.loopCount() == loop.context.loopIndex()
-                    && loop.getInitialConfiguration(shard).isVoter(loop.nodeId)) {
+            } else if (shard % loop.context.loopCount() == loop.context.loopIndex() && isInitialVoter(shard)) {
                 group = getOrCreateGroup(shard);
-                // No earlier process of this node can have voted in the group, so a majority suffices for its first
-                // election.
+                // No earlier process of this node can have voted in the group.
                 if (newGroups.isNewGroup(shard)) {
                     group.storage.writeDiskIdentity(loop.storage.getDiskIdentity());
                 }
@@ -359,7 +357,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             }
         } else if (group != null && group.isReady()) {
             MessageDispatcher.dispatchMessage(group, senderId, type, body);
-        } else if (group == null || group.isRemoved()) {
+        } else if ((group == null || group.isRemoved()) && !loop.placement.isAbandoned(address)) {
             handleMessageWithoutReplica(group, senderId, address, type, body);
         }
     }
@@ -426,6 +424,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
                 removedGroup.lifecycle.recreateReplica();
             }
         }
+    }
+
+    private boolean isInitialVoter(int shard) {
+        return loop.getInitialConfiguration(shard).isVoter(loop.nodeId) && !loop.placement.isAbandoned(shard);
     }
 
     private @Nullable RaftGroup findGroup(int shard) {

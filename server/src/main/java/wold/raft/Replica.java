@@ -41,6 +41,11 @@ public interface Replica {
      */
     boolean isAcceptingWork();
 
+    /** Returns whether this replica leads, and every other voter is caught up and counts in quorums. */
+    default boolean hasOnlyCurrentVoters() {
+        return false;
+    }
+
     /** Returns whether this leader can commit only through a follower whose disk is full. New writes would use up its reserve. */
     boolean lacksQuorumSpace();
 

@@ -21,6 +21,11 @@ public interface ShardPlacement {
         return false;
     }
 
+    /** Returns whether {@code shard} will never serve, so that its replicas can be deleted without a leader's decision. */
+    default boolean isAbandoned(int shard) {
+        return false;
+    }
+
     /** Returns a non-negative number that identifies the node's site, or {@link #UNKNOWN_SITE}. */
     int getSite(int nodeId);
 

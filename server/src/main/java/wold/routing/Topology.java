@@ -60,6 +60,12 @@ public final class Topology {
         this.nodes =
                 nodes.stream().sorted(Comparator.comparingInt(NodeEntry::getId)).toList();
         this.replicasByShard = replicasByShard;
+        for (ShardSplit split : ranges.getSplits()) {
+            if (split.phase() == ShardSplit.Phase.ABANDONED) {
+                // The row of a group without replicas must neither name nor retain a node that leaves.
+                replicasByShard[split.child()] = replicasByShard[split.parent()].clone();
+            }
+        }
         this.moves = List.copyOf(moves);
         this.leaders = leaders;
         this.ranges = ranges;
@@ -336,7 +342,10 @@ public final class Topology {
             newReplicas[split.child()] =
                     split.initialVoters().stream().mapToInt(Integer::intValue).toArray();
         }
-        return new Topology(newRanges, siteEntries, nodes, newReplicas, moves, leaders);
+        List<Move> newMoves = moves.stream()
+                .filter(move -> !newRanges.isAbandoned(move.shard()))
+                .toList();
+        return new Topology(newRanges, siteEntries, nodes, newReplicas, newMoves, leaders);
     }
 
     /** Replaces the entry that has the name of {@code site}. */

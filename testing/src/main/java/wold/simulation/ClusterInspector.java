@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import wold.item.ShardRanges;
 import wold.metadata.ClusterMap;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
@@ -117,13 +118,16 @@ public final class ClusterInspector {
 
     /** Describes a shard that does not serve with all its members, or with {@code applied}, whose members lag. */
     Optional<String> findUnsettledShard(boolean applied) {
-        int groupCount = SplitDriver.findNewestRanges(cluster).getGroupCount();
-        for (int shard = 0; shard < groupCount; shard++) {
+        ShardRanges ranges = SplitDriver.findNewestRanges(cluster);
+        for (int shard = 0; shard < ranges.getGroupCount(); shard++) {
             List<Replica> replicas = listReplicas(shard);
-            if (findLeader(replicas)
-                    .filter(leader -> isSettled(leader.status(), replicas)
-                            && (!applied || replicas.stream().allMatch(replica -> hasAppliedLog(replica, leader))))
-                    .isEmpty()) {
+            if (ranges.isAbandoned(shard)
+                    ? !replicas.isEmpty()
+                    : findLeader(replicas)
+                            .filter(leader -> isSettled(leader.status(), replicas)
+                                    && (!applied
+                                            || replicas.stream().allMatch(replica -> hasAppliedLog(replica, leader))))
+                            .isEmpty()) {
                 return Optional.of("shard=" + shard + " has not settled");
             }
         }
@@ -149,10 +153,11 @@ public final class ClusterInspector {
             return Optional.of("a call has no answer");
         }
         ClusterMap map = findNewestMap().orElse(null);
-        if (map == null || !map.topology().getMoves().isEmpty()) {
+        // A move inside a destroyed site has no target until new nodes join that site.
+        if (map == null || map.topology().getMoves().stream().anyMatch(move -> !isSiteDestroyed(move.sourceId()))) {
             return Optional.of("moves remain");
         }
-        if (!map.topology().getRanges().listUnfinishedSplits().isEmpty()) {
+        if (!map.topology().getRanges().listUnfinishedSplits().isEmpty() || hasHandover()) {
             return Optional.of("splits remain: " + map.topology().getRanges().listUnfinishedSplits());
         }
         for (SimulatedMachine machine : cluster.listMachines(ANY_MACHINE)) {
@@ -164,6 +169,15 @@ public final class ClusterInspector {
             }
         }
         return findUnsettledShard(true);
+    }
+
+    /** Returns whether the parent of a split has yet to delete its copy of the child's rows. */
+    private boolean hasHandover() {
+        return cluster.listLoops().stream()
+                .map(SimulatedLoop::getNodeLoop)
+                .flatMap(loop -> loop.getRaft().listStatuses().stream()
+                        .map(status -> loop.getTransactions().findState(status.shard())))
+                .anyMatch(state -> state != null && state.getSplits().getHandover() != null);
     }
 
     /** Returns the replicas whose resolved timestamp is at most {@code timestamp}. */
@@ -250,14 +264,17 @@ public final class ClusterInspector {
         }
     }
 
+    private boolean isSiteDestroyed(int nodeId) {
+        return cluster.listSite(cluster.machines.get(nodeId - 1).site).isEmpty();
+    }
+
     /** The members of a destroyed site stay in the configuration; every other member must be a current voter. */
     private boolean isSettled(ReplicaStatus leader, List<Replica> replicas) {
         long liveVoterCount = leader.configuration().voters().stream()
-                .filter(voterId -> !cluster.listSite(cluster.machines.get(voterId - 1).site)
-                        .isEmpty())
+                .filter(voterId -> !isSiteDestroyed(voterId))
                 .count();
         return leader.isConfigurationCommitted()
-                && leader.configuration().learners().isEmpty()
+                && leader.configuration().learners().stream().allMatch(this::isSiteDestroyed)
                 && leader.configuration().voters().size() == cluster.settings.replicaCount()
                 && replicas.size() == liveVoterCount
                 && replicas.stream()

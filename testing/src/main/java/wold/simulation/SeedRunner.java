@@ -25,6 +25,7 @@ import wold.simulation.fault.MoveDiskLossFault;
 import wold.simulation.fault.OutageRestartFault;
 import wold.simulation.fault.RandomRanges;
 import wold.simulation.fault.SpareMachineFault;
+import wold.simulation.fault.SplitDriver;
 import wold.simulation.workload.ConflictModeDriver;
 import wold.simulation.workload.HttpWorkload;
 import wold.simulation.workload.RandomWorkload;
@@ -48,6 +49,7 @@ final class SeedRunner {
     private final Scheduler scheduler;
     private final FaultPlan plan;
     private final RandomRanges randomRanges;
+    private final SplitDriver splitDriver;
     private final Simulation simulation;
     private final SimulatedCluster cluster;
     private final boolean hasStreams;
@@ -57,6 +59,7 @@ final class SeedRunner {
         plan = FaultPlan.drawPlan(scheduler);
         var settings = SimulationSettings.drawSettings(scheduler, plan.changesMembers());
         randomRanges = new RandomRanges(seed);
+        splitDriver = new SplitDriver(seed);
         ShardRanges ranges = randomRanges.drawInitialRanges(settings.shardCount());
         scheduler.printTrace(() -> plan + "\n" + settings + "\n" + ranges);
         simulation = new Simulation(scheduler, settings, ranges);
@@ -108,6 +111,7 @@ final class SeedRunner {
         snapshots.startClients();
         faults.scheduleNextFault();
         randomRanges.scheduleWrongTables(cluster, scheduler.getNanos() + plan.safetyPhaseNanos());
+        splitDriver.scheduleSplits(cluster, scheduler.getNanos() + plan.safetyPhaseNanos());
         scheduler.runFor(plan.safetyPhaseNanos()
                 + (cluster.settings.hasShortTokenWindow() ? cluster.settings.getTokenWindowNanos() : 0));
 

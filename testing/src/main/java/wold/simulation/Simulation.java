@@ -21,6 +21,7 @@ import wold.item.ConflictMode;
 import wold.item.IndexDefinition;
 import wold.item.KeyLayout;
 import wold.item.ShardRanges;
+import wold.item.ShardSplit;
 import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
@@ -180,6 +181,15 @@ public final class Simulation {
         }
     }
 
+    /** Returns whether {@code shard} owns {@code row}, or has handed it over in a split. */
+    private static boolean hasOwnedRow(ShardRanges ranges, int shard, Row row) {
+        int owner = ranges.getShardOfKey(row.key());
+        for (ShardSplit split : ranges.getSplits().reversed()) {
+            owner = owner != shard && split.child() == owner ? split.parent() : owner;
+        }
+        return owner == shard;
+    }
+
     /** All replicas have applied their whole log, and a scan reads the rows as of its call. */
     private void compareReplicas(TableDefinition table) {
         var scans = new ArrayList<Map<SimulatedLoop, List<String>>>();
@@ -200,8 +210,14 @@ public final class Simulation {
                         .scan(allKeys, false, Integer.MAX_VALUE, Integer.MAX_VALUE, rows -> {
                             List<Row> tableRows = rows.stream()
                                     .filter(row -> KeyLayout.getTableId(row.key()) == table.id())
-                                    .filter(row ->
-                                            ranges.getSplits().isEmpty() || ranges.getShardOfKey(row.key()) == shard)
+                                    .toList();
+                            if (tableRows.stream().anyMatch(row -> !hasOwnedRow(ranges, shard, row))) {
+                                throw new SimulationFailure(
+                                        "loop=" + loop + " has rows that were never in the range of shard=" + shard);
+                            }
+                            // The next checkpoint deletes the rows of a child.
+                            tableRows = tableRows.stream()
+                                    .filter(row -> ranges.getShardOfKey(row.key()) == shard)
                                     .toList();
                             IndexModel.checkEntries(table, tableRows);
                             rowsByLoop.put(

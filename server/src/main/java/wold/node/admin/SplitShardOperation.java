@@ -42,7 +42,7 @@ record SplitShardOperation(Membership membership, Requester requester) implement
                                 ApiError.RESOURCE_NOT_FOUND.toResponse("Shard=" + shard + " is not a data shard");
                             case LIMIT_EXCEEDED ->
                                 ApiError.RESOURCE_IN_USE.toResponse(
-                                        "Shard=%d takes part in an unfinished split, has a replica on a silent node, or its range or the cluster has reached the limit of %d shards"
+                                        "Shard=%d takes part in an unfinished split, has a replica on a silent or nearly full node, or its range or the cluster has reached the limit of %d shards"
                                                 .formatted(shard, SplitPlanner.MAX_SHARD_COUNT));
                             default -> OperatorApi.createResponse(status);
                         }));

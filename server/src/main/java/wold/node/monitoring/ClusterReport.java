@@ -92,6 +92,14 @@ public record ClusterReport(
                 splits);
     }
 
+    /** Returns the data shards and the metadata group. */
+    public List<Integer> listPublishedShards() {
+        return IntStream.range(0, preferredLeaderIds.size())
+                .filter(createRangeTable()::isPublished)
+                .boxed()
+                .toList();
+    }
+
     private static List<Range> listRanges(ShardRanges table) {
         return IntStream.range(0, table.getDataShardCount())
                 .map(table::getShardOfRangeIndex)

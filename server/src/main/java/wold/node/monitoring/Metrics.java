@@ -161,7 +161,7 @@ public final class Metrics {
         addGauge(
                 "shards",
                 "Shards of the cluster, the metadata group included",
-                status.map().topology().getGroupCount());
+                status.map().topology().getRanges().getDataShardCount() + 1);
         addGauge(
                 "unfinished_splits",
                 "Shard splits of the cluster that are not finished",

@@ -73,6 +73,7 @@ public record ReplicaInventory(
                 topology.getMetadataShard(),
                 IntStream.range(0, topology.getGroupCount())
                         .mapToObj(shard -> Arrays.stream(topology.getReplicas(shard))
+                                .filter(_ -> !topology.getRanges().isAbandoned(shard))
                                 .boxed()
                                 .toList())
                         .toList(),

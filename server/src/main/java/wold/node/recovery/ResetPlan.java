@@ -159,7 +159,8 @@ public record ResetPlan(
     private void addShard(
             int shard, List<Integer> voters, List<Replica> replicas, Set<Integer> unansweredIds, int generation) {
         boolean hasLostDisks = hasWaitReason(replicas, WaitReason.LOST_DISKS);
-        if (!hasLostDisks && replicas.stream().anyMatch(Replica::serving)) {
+        // The child of an abandoned split has no voters.
+        if (voters.isEmpty() || (!hasLostDisks && replicas.stream().anyMatch(Replica::serving))) {
             return;
         }
         missingNodeIds.addAll(unansweredIds);

@@ -140,7 +140,8 @@ public final class Controller {
                 weightBalancer.getMaxMoveCount(current, context.getNanos()),
                 map.version() + 1));
         if (context.settings().splitsAutomatically()) {
-            topology = SplitPlanner.splitForNodes(topology, liveness::isLive);
+            topology = SplitPlanner.splitForNodes(
+                    topology, liveness::canHoldNewGroup, context.loop().clock().getWallMillis());
         }
         LeaderPlacement leaders = planLeaders(topology, shedShards);
         return leaders.equals(topology.getLeaderPlacement()) ? topology : topology.withLeaderPlacement(leaders);

@@ -25,7 +25,7 @@ final class DiskBudget {
     DiskBudget(Topology topology, IntFunction<@Nullable Heartbeat> getHeartbeat) {
         this.getHeartbeat = getHeartbeat;
 
-        for (int shard = 0; shard < topology.getGroupCount(); shard++) {
+        for (int shard : topology.getRanges().streamGroups().toArray()) {
             Arrays.stream(topology.getReplicas(shard)).forEach(storedCountByNodeId::incrementAndGet);
         }
         for (Move move : topology.getMoves()) {

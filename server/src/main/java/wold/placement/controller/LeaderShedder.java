@@ -104,7 +104,7 @@ public final class LeaderShedder {
         LeaderPlacement leaders = topology.getLeaderPlacement();
         int metadataShard = topology.getMetadataShard();
         homeByNodeId.values().forEach(home -> home.shards.clear());
-        for (int shard = 0; shard < topology.getGroupCount(); shard++) {
+        for (int shard : topology.getRanges().streamGroups().toArray()) {
             int nodeId = topology.getFirstReplica(shard, leaders.getHomeSite(shard));
             homeByNodeId.computeIfAbsent(nodeId, _ -> new HomeNode()).shards.add(shard);
         }

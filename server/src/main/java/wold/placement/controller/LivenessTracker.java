@@ -69,7 +69,7 @@ public final class LivenessTracker {
         int unavailableCount = isFirstSite
                 ? excludeLaggingNodes(topology, site, unreadyCount)
                 : Math.max(unreadyCount, countShardsWithout(topology, site, this::isResponsive));
-        return (double) unavailableCount / topology.getGroupCount();
+        return (double) unavailableCount / topology.getRanges().streamGroups().count();
     }
 
     /**
@@ -97,7 +97,8 @@ public final class LivenessTracker {
             voterIdsByShard[move.shard()][move.slot()] = move.sourceId();
         }
         int unavailableCount = 0;
-        for (int[] voterIds : voterIdsByShard) {
+        for (int shard : topology.getRanges().streamGroups().toArray()) {
+            int[] voterIds = voterIdsByShard[shard];
             boolean available = false;
             for (int slot = 0; slot < voterIds.length; slot++) {
                 available |= topology.getSlotSite(slot).equals(site) && isFit.test(voterIds[slot]);
@@ -127,6 +128,12 @@ public final class LivenessTracker {
         });
     }
 
+    /** Returns whether the node can take part in the first election of a split's child, and store its copy. */
+    public boolean canHoldNewGroup(int nodeId) {
+        Heartbeat heartbeat = getHeartbeat(nodeId);
+        return heartbeat != null && !heartbeat.isDiskNearlyFull();
+    }
+
     /** Answers as of the last call of {@link #advanceTime}. */
     public boolean isLive(int nodeId) {
         Arrival arrival = arrivalByNodeId.get(nodeId);
@@ -147,8 +154,8 @@ public final class LivenessTracker {
         observedNanos += elapsedNanos;
 
         String firstSite = topology.getLeaderSites().getFirst();
-        double silentFraction =
-                (double) countShardsWithout(topology, firstSite, this::isLive) / topology.getGroupCount();
+        double silentFraction = (double) countShardsWithout(topology, firstSite, this::isLive)
+                / topology.getRanges().streamGroups().count();
         swapBackoff.advanceTime(firstSite, silentFraction > LeaderSiteSelector.MIN_UNAVAILABLE_FRACTION, nowNanos);
         replaceableNanosByNodeId.keySet().removeIf(nodeId -> !topology.hasState(nodeId, State.ACTIVE));
         for (String site : topology.getSites()) {

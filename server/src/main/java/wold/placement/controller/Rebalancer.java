@@ -40,6 +40,8 @@ final class Rebalancer {
     /** The assignment once all reassignments are done. */
     private final int[][] plannedReplicas;
 
+    private final int[] shards;
+
     private final List<Reassignment> reassignments = new ArrayList<>();
 
     private final IntUnaryOperator getAvailableReplicaCount;
@@ -49,6 +51,7 @@ final class Rebalancer {
         this.getAvailableReplicaCount = getAvailableReplicaCount;
         this.topology = topology;
         this.plannedReplicas = topology.copyReplicas();
+        shards = topology.getRanges().streamGroups().toArray();
     }
 
     /**
@@ -82,7 +85,8 @@ final class Rebalancer {
         boolean swapped = false;
         for (int slot = 0; slot + Topology.SITE_COUNT < topology.getSlotCount(); slot++) {
             Int2IntCounterMap excessByNodeId = computeExcess(slot, topology.getHolderIds(topology.getSlotSite(slot)));
-            for (int[] replicas : plannedReplicas) {
+            for (int shard : shards) {
+                int[] replicas = plannedReplicas[shard];
                 int firstId = replicas[slot];
                 int secondId = replicas[slot + Topology.SITE_COUNT];
                 if (excessByNodeId.get(firstId) > 0 && excessByNodeId.get(secondId) < 0) {
@@ -102,14 +106,14 @@ final class Rebalancer {
         Int2IntCounterMap excessByNodeId = computeExcess(slot, nodeIds);
         int[] receiverIds =
                 Arrays.stream(nodeIds).filter(id -> excessByNodeId.get(id) < 0).toArray();
-        int groupCount = plannedReplicas.length;
+
         LongHashSet links = new LongHashSet();
-        for (int shard = 0; receiverIds.length > 0 && shard < groupCount; shard++) {
-            listLinks(shard, slot, plannedReplicas[shard][slot]).forEach(links::add);
+        for (int index = 0; receiverIds.length > 0 && index < shards.length; index++) {
+            listLinks(shards[index], slot, plannedReplicas[shards[index]][slot]).forEach(links::add);
         }
-        for (int index = 0; index < groupCount; index++) {
+        for (int index = 0; index < shards.length; index++) {
             // A site's two slots give up opposite ends, because a receiver cannot hold both replicas of a shard.
-            int shard = slot < Topology.SITE_COUNT ? groupCount - 1 - index : index;
+            int shard = shards[slot < Topology.SITE_COUNT ? shards.length - 1 - index : index];
             int ownerId = plannedReplicas[shard][slot];
             boolean isRepair = !topology.hasState(ownerId, State.ACTIVE);
             if (excessByNodeId.get(ownerId) <= 0 || (!isRepair && needsRepair(shard, slot))) {
@@ -154,13 +158,13 @@ final class Rebalancer {
     /** Returns each node's replicas above its share. The shares of the fullest nodes are rounded up, which saves moves. */
     private Int2IntCounterMap computeExcess(int slot, int[] nodeIds) {
         Int2IntCounterMap excessByNodeId = new Int2IntCounterMap(0);
-        for (int[] replicas : plannedReplicas) {
-            excessByNodeId.incrementAndGet(replicas[slot]);
+        for (int shard : shards) {
+            excessByNodeId.incrementAndGet(plannedReplicas[shard][slot]);
         }
         long totalWeight = Arrays.stream(nodeIds).mapToLong(this::getWeight).sum();
-        int remainderCount = plannedReplicas.length;
+        int remainderCount = shards.length;
         for (int nodeId : nodeIds) {
-            int shareCount = (int) (plannedReplicas.length * getWeight(nodeId) / totalWeight);
+            int shareCount = (int) (shards.length * getWeight(nodeId) / totalWeight);
             excessByNodeId.addAndGet(nodeId, -shareCount);
             remainderCount -= shareCount;
         }

@@ -1,6 +1,7 @@
 package wold.placement.controller;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import wold.item.HashRange;
 import wold.item.ShardRanges;
@@ -15,11 +16,15 @@ public final class SplitPlanner {
 
     private static final long MIN_RANGE_LENGTH = HashRange.HASH_COUNT / MAX_SHARD_COUNT;
 
+    /** Doubles with each abandoned split of a shard, because each uses up an id. */
+    private static final long FIRST_BACKOFF_MILLIS = 30_000;
+
     private SplitPlanner() {}
 
     /** A shard takes part in one split at a time. */
     public static boolean canSplit(ShardRanges ranges, int shard) {
-        return ranges.getGroupCount() <= MAX_SHARD_COUNT
+        return ranges.streamGroups().count() <= MAX_SHARD_COUNT
+                && ranges.getGroupCount() <= ShardRanges.MAX_SHARD_COUNT
                 && ranges.isDataShard(shard)
                 && ranges.getRange(shard).getLength() > MIN_RANGE_LENGTH
                 && ranges.listUnfinishedSplits().stream()
@@ -40,8 +45,9 @@ public final class SplitPlanner {
     }
 
     /** Unlike an operator's split, it waits for moves, and for other splits of shards with the same preferred leader. */
-    public static Topology startAutomaticSplit(Topology topology, int shard) {
+    public static Topology startAutomaticSplit(Topology topology, int shard, long wallMillis) {
         boolean isAllowed = canSplit(topology.getRanges(), shard)
+                && !isBackingOff(topology.getRanges(), shard, wallMillis)
                 && topology.getMoves().stream().noneMatch(move -> move.shard() == shard)
                 && topology.getRanges().listUnfinishedSplits().stream()
                         .noneMatch(
@@ -49,28 +55,42 @@ public final class SplitPlanner {
         return isAllowed ? startSplit(topology, shard) : topology;
     }
 
+    private static boolean isBackingOff(ShardRanges ranges, int shard, long wallMillis) {
+        List<ShardSplit> abandoned = ranges.getSplits().reversed().stream()
+                .filter(split -> split.parent() == shard)
+                .takeWhile(split -> split.phase() == ShardSplit.Phase.ABANDONED)
+                .toList();
+        return !abandoned.isEmpty()
+                && Math.abs(wallMillis - abandoned.getFirst().timestamp())
+                        < Math.scalb((double) FIRST_BACKOFF_MILLIS, abandoned.size() - 1);
+    }
+
     public static Topology recordProgress(Topology topology, MapCommand.AdvanceSplit report) {
         ShardSplit split = topology.getRanges().findSplit(report.child());
-        if (split == null || split.phase().compareTo(report.phase()) >= 0) {
+        if (split == null
+                || split.phase().compareTo(report.phase()) >= 0
+                || (report.phase() == ShardSplit.Phase.ABANDONED && split.phase() != ShardSplit.Phase.COPYING)) {
             return topology;
         }
+
+        ShardSplit advanced =
+                split.withProgress(report.phase(), split.isPublished() ? split.timestamp() : report.timestamp());
         return topology.withSplit(
-                split.phase() == ShardSplit.Phase.COPYING
-                        ? split.withProgress(report.phase(), report.timestamp())
-                                .withOrdinal(topology.getRanges().getDataShardCount())
-                        : split.withProgress(report.phase(), split.timestamp()));
+                advanced.isPublished() && !split.isPublished()
+                        ? advanced.withOrdinal(topology.getRanges().getDataShardCount())
+                        : advanced);
     }
 
     /** Splits the shards whose ranges exceed one node's share in the largest site. */
-    static Topology splitForNodes(Topology topology, IntPredicate isLive) {
+    static Topology splitForNodes(Topology topology, IntPredicate canHoldNewGroup, long wallMillis) {
         int nodeCount = topology.getSites().stream()
                 .mapToInt(site -> topology.getHolderIds(site).length)
                 .reduce(1, Math::max);
         Topology result = topology;
         for (int shard : topology.getRanges().streamDataShards().toArray()) {
             if (topology.getRanges().getRange(shard).getLength() > Math.ceilDiv(HashRange.HASH_COUNT, nodeCount)
-                    && Arrays.stream(topology.getReplicas(shard)).allMatch(isLive)) {
-                result = startAutomaticSplit(result, shard);
+                    && Arrays.stream(topology.getReplicas(shard)).allMatch(canHoldNewGroup)) {
+                result = startAutomaticSplit(result, shard, wallMillis);
             }
         }
         return result;

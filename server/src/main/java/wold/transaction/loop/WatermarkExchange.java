@@ -63,12 +63,21 @@ public final class WatermarkExchange {
     private boolean sendReport() {
         int firstShard = ledShards.nextSetBit(0);
         if (firstShard > 0) {
-            boolean isCollector = ledShards.stream().anyMatch(shard -> shard % GROUP_SHARD_COUNT == 0);
+            boolean isCollector = ledShards.stream().anyMatch(shard -> findCollector(shard) == shard);
             sender.sendToShard(
-                    isCollector ? 0 : firstShard - firstShard % GROUP_SHARD_COUNT,
+                    isCollector ? 0 : findCollector(firstShard),
                     watermarks.createReport(isCollector ? streamAllShards() : ledShards.stream(), context.loopIndex()));
         }
         return --remainingRoundCount == 0;
+    }
+
+    /** The unpublished child of a split collects nothing. */
+    private int findCollector(int shard) {
+        int collector = shard - shard % GROUP_SHARD_COUNT;
+        while (collector < shard && !router.getRanges().isPublished(collector)) {
+            collector++;
+        }
+        return collector;
     }
 
     private IntStream streamAllShards() {

@@ -151,7 +151,9 @@ public sealed interface Result {
         /** The child has another session, or lacks an earlier batch. */
         REJECTED,
         /** The child has its range. */
-        ACTIVE
+        ACTIVE,
+        /** Like APPLIED, and every voter of the child is current. */
+        REPLICATED
     }
 
     /** Why a request was refused. */

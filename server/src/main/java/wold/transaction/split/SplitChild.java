@@ -31,13 +31,10 @@ public final class SplitChild {
         this.replica = replica;
         this.state = state;
         this.onActive = onActive;
-        // The shard may collect the watermarks of others.
-        context.watermarkSender().setLeading(replica.getShard(), true);
     }
 
     public void stopServing() {
         isServing = false;
-        context.watermarkSender().setLeading(replica.getShard(), false);
     }
 
     public void handleBatch(SplitBatch batch, Consumer<Result> sendReply) {
@@ -48,7 +45,11 @@ public final class SplitChild {
         } else if (batch.sequence() == SplitBatch.OPENING_SEQUENCE) {
             appendBatch(batch, sendReply, () -> deleteRows(batch.session(), sendReply));
         } else {
-            appendBatch(batch, sendReply, () -> sendReply.accept(Result.Imported.APPLIED));
+            appendBatch(
+                    batch,
+                    sendReply,
+                    () -> sendReply.accept(
+                            replica.hasOnlyCurrentVoters() ? Result.Imported.REPLICATED : Result.Imported.APPLIED));
         }
     }
 

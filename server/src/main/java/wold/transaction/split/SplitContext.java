@@ -4,12 +4,6 @@ import wold.runtime.LoopContext;
 import wold.time.TimerWheel;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.loop.Admission;
-import wold.transaction.loop.WatermarkSender;
 
 /** The components of one loop that both sides of a split use. */
-public record SplitContext(
-        LoopContext loop,
-        TimerWheel timers,
-        Admission admission,
-        WatermarkSender watermarkSender,
-        RequestRouter requests) {}
+public record SplitContext(LoopContext loop, TimerWheel timers, Admission admission, RequestRouter requests) {}

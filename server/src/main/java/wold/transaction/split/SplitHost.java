@@ -48,6 +48,7 @@ public final class SplitHost {
         private final SplitMap splitMap;
         private final Replica replica;
         private final ShardLeader leader;
+        private @Nullable SplitParent parent;
         private int lastChild = -1;
         private long finishIndex;
         private long usageMillis = context.timers().getNowMillis();
@@ -71,6 +72,11 @@ public final class SplitHost {
                 unfinishedSplits = current.listUnfinishedSplits();
             }
 
+            if (parent != null && current.isAbandoned(lastChild)) {
+                parent.stopSplit();
+                parent = null;
+            }
+
             ShardSplit split = unfinishedSplits.stream()
                     .filter(other -> other.parent() == leader.shard)
                     .findFirst()
@@ -86,11 +92,11 @@ public final class SplitHost {
                 }
             } else if (split != null && split.child() > lastChild) {
                 lastChild = split.child();
-                long endHash = current.getRange(
-                                split.phase() == ShardSplit.Phase.COPYING ? split.parent() : split.child())
+                long endHash = current.getRange(split.isPublished() ? split.child() : split.parent())
                         .end();
-                new SplitParent(context, splitMap, replica, leader, split, new HashRange(split.splitHash(), endHash))
-                        .resumeSplit();
+                parent = new SplitParent(
+                        context, splitMap, replica, leader, split, new HashRange(split.splitHash(), endHash));
+                parent.startSplit();
             }
             measureUsage(split != null);
             return false;

@@ -9,7 +9,7 @@ import wold.item.ShardSplit;
 public interface SplitMap {
     ShardRanges getRanges();
 
-    /** Records the phase of {@code split}, unless the map has a later one. {@code callback} gets whether the metadata group answered. */
+    /** Records the phase of {@code split}, unless the map has a later one. {@code callback} gets false without an answer, and for an abandoned split. */
     void reportProgress(ShardSplit split, Consumer<Boolean> callback);
 
     /** Starts a split of {@code shard} if one of these measurements exceeds its limit, and the shard still has {@code range}. */

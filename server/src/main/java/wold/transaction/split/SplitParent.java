@@ -38,6 +38,9 @@ final class SplitParent {
     /** A session that falls this far behind the writes is abandoned. */
     private static final int MAX_BACKLOG_BYTES = 16 << 20;
 
+    /** Outlasts the restart of a node. */
+    private static final int ABANDON_TIMEOUT_MILLIS = 20_000;
+
     private static final int RETRY_DELAY_MILLIS = 100;
     private static final int MIN_DRAIN_TIMEOUT_MILLIS = 350;
     private static final int MAX_DRAIN_TIMEOUT_MILLIS = 3_000;
@@ -49,7 +52,13 @@ final class SplitParent {
     private final ShardLeader leader;
     private final ShardSplit split;
     private final HashRange childRange;
+    private final long startMillis;
     private long sessionCount;
+    private long progressMillis;
+
+    private boolean acceptsLaggingVoter;
+
+    private boolean isStopped;
 
     SplitParent(
             SplitContext context,
@@ -64,10 +73,31 @@ final class SplitParent {
         this.leader = leader;
         this.split = split;
         this.childRange = childRange;
+        startMillis = context.timers().getNowMillis();
+        progressMillis = startMillis;
+    }
+
+    /** Call it once the map lists the split as abandoned. No drain can have started. */
+    void stopSplit() {
+        LOGGER.warn(
+                "shard={} has abandoned its split, because child={} lacked a leader, a current voter or disk space",
+                leader.shard,
+                split.child());
+        isStopped = true;
+        leader.state.setChangeListener(null);
+    }
+
+    private boolean isRunning() {
+        return leader.isServing() && !isStopped;
+    }
+
+    void startSplit() {
+        monitorProgress();
+        resumeSplit();
     }
 
     /** Continues from the parent's applied state. */
-    void resumeSplit() {
+    private void resumeSplit() {
         List<PastSplit> pastSplits = leader.state.getSplits().getPastSplits();
         PastSplit past = pastSplits.stream()
                 .filter(other -> other.child() == split.child())
@@ -94,6 +124,29 @@ final class SplitParent {
         });
     }
 
+    /**
+     * A child can lack a leader permanently, because its first election may need every voter. A lagging voter gets the duration
+     * of the copy in addition to the timeout.
+     */
+    private void monitorProgress() {
+        long stallMillis = context.timers().getNowMillis() - progressMillis;
+        ShardSplit current = map.getRanges().findSplit(split.child());
+        if (current == null || current.phase().compareTo(Phase.FINISHED) >= 0) {
+            return;
+        }
+        if (stallMillis >= ABANDON_TIMEOUT_MILLIS + progressMillis - startMillis) {
+            if (current.phase() != Phase.COPYING) {
+                // An earlier leader may have committed Split, so the map refuses an abandonment.
+                acceptsLaggingVoter = true;
+                return;
+            }
+            context.loop().reachFaultPoint("split.beforeAbandonment");
+            map.reportProgress(
+                    split.withProgress(Phase.ABANDONED, context.loop().clock().getWallMillis()), _ -> {});
+        }
+        runLater(DRAIN_INTERVAL_MILLIS, this::monitorProgress);
+    }
+
     /** An attempt answers for its token until it ends, which the child replaces by expiring nothing. */
     private void finishSplit(PastSplit past) {
         waitUntil(
@@ -118,7 +171,7 @@ final class SplitParent {
         context.requests().sendRequest(split.child(), request, result -> {
             if (!(result instanceof Result.Imported || result instanceof Result.Committed)) {
                 runLater(RETRY_DELAY_MILLIS, () -> sendRequest(request, callback));
-            } else if (leader.isServing()) {
+            } else if (isRunning()) {
                 callback.accept(result);
             }
         });
@@ -134,7 +187,7 @@ final class SplitParent {
 
     private void runLater(int delayMillis, Runnable action) {
         context.timers().scheduleTask(delayMillis, () -> {
-            if (leader.isServing()) {
+            if (isRunning()) {
                 action.run();
             }
         });
@@ -168,12 +221,16 @@ final class SplitParent {
         /** Positive once a drain may start. */
         private long drainTimeoutMillis;
 
+        /** Whether every voter has the copy, so that the child tolerates the same faults as the parent. */
+        private boolean isChildReplicated;
+
         private boolean isMeasuring;
         private boolean hasOverflowed;
 
         void openSession() {
             sendRequest(new Request.Import(SplitBatch.createOpening(id, ItemChange.NO_CHANGES)), result -> {
                 if (result == Result.Imported.CLEARING) {
+                    progressMillis = context.timers().getNowMillis();
                     openSession();
                 } else {
                     leader.state.setChangeListener(this::recordChange);
@@ -196,10 +253,15 @@ final class SplitParent {
         }
 
         private void handleReply(Result result) {
+            isChildReplicated |= acceptsLaggingVoter || (result == Result.Imported.REPLICATED && !rows.hasUnreadRows());
+            if (isChildReplicated || rows.hasUnreadRows()) {
+                progressMillis = context.timers().getNowMillis();
+            }
+
             if (result == Result.Imported.ACTIVE) {
                 // A reset has made the parent lose its Split.
                 drainTimeoutMillis = MAX_DRAIN_TIMEOUT_MILLIS;
-                drainRange();
+                reportPhase(Phase.COPIED, 0, this::drainRange);
             } else if (result == Result.Imported.REJECTED || hasOverflowed) {
                 leader.state.setChangeListener(null);
                 runLater(DRAIN_INTERVAL_MILLIS, () -> new Session().openSession());
@@ -208,7 +270,7 @@ final class SplitParent {
                 sendBatch();
             } else if (drainTimeoutMillis > 0 && !leader.hasOpenSnapshot && leader.isAcceptingWork()) {
                 drainRange();
-            } else if (leader.hasOpenSnapshot) {
+            } else if (leader.hasOpenSnapshot || !isChildReplicated) {
                 drainTimeoutMillis = 0;
                 runLater(RETRY_DELAY_MILLIS, this::sendBatch);
             } else {
@@ -221,7 +283,7 @@ final class SplitParent {
             records.readRecords(2 * PAGE_BYTES, ledger -> {
                 var changes = new ByteWriter(0);
                 rows.readRows(changes, ledger.length < PAGE_BYTES ? PAGE_BYTES : 0, () -> {
-                    if (leader.isServing()) {
+                    if (isRunning()) {
                         rows.writeChanges(changes, MAX_CHANGED_BYTES_PER_BATCH);
                         sendRequest(
                                 new Request.Import(new SplitBatch(id, nextSequence++, changes.toByteArray(), ledger)),
@@ -231,17 +293,17 @@ final class SplitParent {
             });
         }
 
-        /** Without pausing any key, checks that a drain would end and that the metadata group could publish the range. */
+        /** Without pausing any key, checks that a drain would end. The phase COPIED then excludes an abandonment, and shows that the map is writable. */
         private void measureDrain(int delayMillis) {
             if (isMeasuring) {
                 return;
             }
             isMeasuring = true;
             runLater(delayMillis, () -> {
-                long startMillis = context.timers().getNowMillis();
+                long trialStartMillis = context.timers().getNowMillis();
                 awaitPendingWork(MAX_DRAIN_TIMEOUT_MILLIS / 2, isDrained -> {
-                    long elapsedMillis = context.timers().getNowMillis() - startMillis;
-                    reportPhase(Phase.COPYING, 0, () -> {
+                    long elapsedMillis = context.timers().getNowMillis() - trialStartMillis;
+                    reportPhase(Phase.COPIED, 0, () -> {
                         isMeasuring = false;
                         drainTimeoutMillis = isDrained ? Math.max(MIN_DRAIN_TIMEOUT_MILLIS, 2 * elapsedMillis) : 0;
                     });
@@ -250,20 +312,20 @@ final class SplitParent {
         }
 
         private void drainRange() {
-            long startMillis = context.timers().getNowMillis();
+            long drainStartMillis = context.timers().getNowMillis();
             leader.limitServedHashes(childRange.start());
             context.loop().reachFaultPoint("split.afterDrainStart");
             awaitPendingWork(
                     drainTimeoutMillis,
                     isDrained -> records.readRecords(Integer.MAX_VALUE, ledger -> {
-                        if (!leader.isServing()) {
+                        if (!isRunning()) {
                             return;
                         }
                         var changes = new ByteWriter(0);
                         rows.writeChanges(changes, 3 * MAX_CHANGED_BYTES_PER_BATCH);
                         var batch = new SplitBatch(id, nextSequence++, changes.toByteArray(), ledger);
                         if (isDrained && !hasOverflowed && rows.getChangedBytes() == 0 && !leader.hasOpenSnapshot) {
-                            appendSplit(batch, startMillis);
+                            appendSplit(batch, drainStartMillis);
                         } else {
                             leader.limitServedHashes(HashRange.HASH_COUNT);
                             drainTimeoutMillis = 0;
@@ -276,7 +338,7 @@ final class SplitParent {
         private void appendSplit(SplitBatch lastBatch, long drainStartMillis) {
             leader.state.setChangeListener(null);
             leader.timestamps.advanceTo(split.timestamp());
-            long timestamp = split.phase() == Phase.COPYING ? leader.timestamps.assignTimestamp() : split.timestamp();
+            long timestamp = split.isPublished() ? split.timestamp() : leader.timestamps.assignTimestamp();
             long index = leader.appendCommand(
                     new Command.Split(split.child(), childRange, timestamp, rows.listKeySpaceIds(), lastBatch), true);
             leader.shrinkRange(childRange.start());

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.node.monitoring.ClusterReport;
@@ -182,7 +181,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         return placement != null
                 && streamUnremovedNodes().allMatch(NodeView::isReady)
                 && countPreferredLeaders(placement)
-                        == placement.preferredLeaderIds().size();
+                        == placement.listPublishedShards().size();
     }
 
     /** Returns whether a node that answers is still compiling the code of a failover. */
@@ -232,7 +231,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                                     + view.failure())
                     .orElse("No node answers.");
         }
-        int groupCount = placement.preferredLeaderIds().size();
+        int groupCount = placement.listPublishedShards().size();
         int splitCount = placement.createRangeTable().listUnfinishedSplits().size();
         return "%d of %d shards (the metadata group included) serve, %d at their preferred leader. Leader site: %s. Replicas moving: %d."
                         .formatted(
@@ -358,16 +357,17 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                 .filter(replica -> replica.reason() == ReplicaStatus.WaitReason.LOST_DISKS
                         || replica.reason() == ReplicaStatus.WaitReason.QUORUM)
                 .forEach(replica -> ledShards.remove(replica.shard()));
-        return IntStream.range(0, cluster.preferredLeaderIds().size())
-                .boxed()
+        return cluster.listPublishedShards().stream()
                 .filter(shard -> !ledShards.contains(shard))
                 .toList();
     }
 
     private long countPreferredLeaders(ClusterReport cluster) {
+        Set<Integer> shards = Set.copyOf(cluster.listPublishedShards());
         return listReports().stream()
                 .flatMap(report -> report.ledShards().stream()
-                        .filter(shard -> cluster.preferredLeaderIds().get(shard) == report.id()))
+                        .filter(shard -> shards.contains(shard)
+                                && cluster.preferredLeaderIds().get(shard) == report.id()))
                 .count();
     }
 

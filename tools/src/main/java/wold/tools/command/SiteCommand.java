@@ -64,7 +64,8 @@ public final class SiteCommand {
     private static String formatSites(ClusterReport report) {
         Map<Integer, String> siteByNodeId =
                 report.nodes().stream().collect(Collectors.toMap(ClusterReport.Node::id, ClusterReport.Node::site));
-        Map<String, Long> leaderCountBySite = report.preferredLeaderIds().stream()
+        Map<String, Long> leaderCountBySite = report.listPublishedShards().stream()
+                .map(report.preferredLeaderIds()::get)
                 .collect(Collectors.groupingBy(siteByNodeId::get, Collectors.counting()));
         int nameWidth = report.leaderSites().stream().mapToInt(String::length).reduce("SITE".length(), Math::max);
         String rowFormat = "%-" + nameWidth + "s  %4s  %15s  %8s  %16s%n";

@@ -13,13 +13,13 @@ record StreamShard(int shard, int splitCount) {
         return new StreamShard((char) number, number >>> Character.SIZE);
     }
 
-    /** Lists the stream shards , each with its parent. */
+    /** Lists the stream shards, each with its parent. */
     static Map<StreamShard, Optional<StreamShard>> listLineage(ShardRanges ranges) {
         Map<StreamShard, Optional<StreamShard>> parents = new HashMap<>();
         ranges.streamDataShards().forEach(shard -> parents.put(new StreamShard(shard, 0), Optional.empty()));
         int[] splitCounts = new int[ranges.getGroupCount()];
         for (ShardSplit split : ranges.getSplits()) {
-            if (split.phase() != ShardSplit.Phase.COPYING) {
+            if (split.isPublished()) {
                 var parent = new StreamShard(split.parent(), splitCounts[split.parent()]++);
                 parents.put(new StreamShard(parent.shard, parent.splitCount + 1), Optional.of(parent));
                 parents.put(new StreamShard(split.child(), 0), Optional.of(parent));
@@ -35,7 +35,7 @@ record StreamShard(int shard, int splitCount) {
     /** Returns the timestamps of the shard's published splits. */
     List<Long> listSplitTimestamps(ShardRanges ranges) {
         return ranges.getSplits().stream()
-                .filter(split -> split.parent() == shard && split.phase() != ShardSplit.Phase.COPYING)
+                .filter(split -> split.parent() == shard && split.isPublished())
                 .map(ShardSplit::timestamp)
                 .toList();
     }
