@@ -14,6 +14,9 @@ import wold.codec.ByteWriter;
  */
 public record ShardSplit(
         int parent, int child, long splitHash, List<Integer> initialVoters, Phase phase, long timestamp, int ordinal) {
+    /** Bounds the size of the map, and the futile splits of a shard with one large or busy partition. */
+    public static final int MAX_SHARD_COUNT = 4096;
+
     /** The ordinals are stored. */
     public enum Phase {
         /** The range table gives the child no range. Only this phase can lead to ABANDONED. */

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.item.ShardSplit;
 import wold.transaction.support.TransactionSettings;
 
 /** The values of settings that apply to the whole cluster. The keys are names, so a release preserves those of the next one. */
@@ -21,6 +22,11 @@ public record ClusterSettings(Map<String, Integer> valueByName) {
     public enum Setting {
         CLIENT_TIMEOUT_MILLIS(200, 60_000, TransactionSettings.DEFAULT.clientTimeoutMillis()),
         LEADER_SITES(1, 2, PlacementSettings.DEFAULT.leaderSiteCount()),
+        MAX_SHARDS(1, ShardSplit.MAX_SHARD_COUNT, ShardSplit.MAX_SHARD_COUNT),
+        /** The default is about 5,000 purchases per second, which leaves a loop several shards to balance. */
+        SPLIT_ENTRIES_PER_SECOND(10, 10_000_000, 30_000),
+        /** A replica of the default size moves in about 90 s. */
+        SPLIT_SIZE_MIB(1, 1 << 20, 4096),
         REPLACEMENT_DELAY_SECONDS(
                 5, 86_400, (int) NANOSECONDS.toSeconds(PlacementSettings.DEFAULT.replacementDelayNanos()));
 

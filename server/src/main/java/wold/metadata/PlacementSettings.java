@@ -18,7 +18,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxMovesPerNode the unfinished moves toward one node; a move from a live node has a lower limit
  * @param expiryRowsPerSecond per loop, the unexpired rows that item expiry may scan while it finds few expired ones
  * @param expiryPassIntervalNanos the shortest interval between the starts of two expiry scans of a shard
- * @param splitsAutomatically false only in simulations, which draw their own splits
  */
 public record PlacementSettings(
         long gossipIntervalNanos,
@@ -30,8 +29,7 @@ public record PlacementSettings(
         int leaderSiteCount,
         int maxMovesPerNode,
         int expiryRowsPerSecond,
-        long expiryPassIntervalNanos,
-        boolean splitsAutomatically) {
+        long expiryPassIntervalNanos) {
 
     public static final PlacementSettings DEFAULT = new PlacementSettings(
             MILLISECONDS.toNanos(200),
@@ -43,8 +41,7 @@ public record PlacementSettings(
             1,
             64,
             5_000,
-            SECONDS.toNanos(10),
-            false);
+            SECONDS.toNanos(10));
 
     /** Bounds the heartbeats of the whole cluster, before they are collected, to 1,000 per second. */
     public long getHeartbeatIntervalNanos(int nodeCount) {
@@ -71,7 +68,6 @@ public record PlacementSettings(
                 newLeaderSiteCount,
                 maxMovesPerNode,
                 expiryRowsPerSecond,
-                expiryPassIntervalNanos,
-                splitsAutomatically);
+                expiryPassIntervalNanos);
     }
 }

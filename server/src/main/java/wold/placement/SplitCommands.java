@@ -7,6 +7,7 @@ import wold.item.HashRange;
 import wold.item.ShardRanges;
 import wold.item.ShardSplit;
 import wold.metadata.ClusterMap;
+import wold.metadata.ClusterSettings;
 import wold.metadata.ControlContext;
 import wold.metadata.MapChange;
 import wold.metadata.MapCommand;
@@ -18,12 +19,6 @@ import wold.transaction.split.SplitMap;
 
 /** Sends and executes the map's commands for splits. */
 record SplitCommands(ControlContext context, MetadataClient metadata) implements SplitMap {
-    /** A replica of this size moves in about 90 s. */
-    private static final long MAX_SHARD_BYTES = 4L << 30;
-
-    /** About 5,000 purchases per second, which leaves a loop several shards to balance. */
-    private static final long MAX_ENTRIES_PER_SECOND = 30_000;
-
     static MapChange.Outcome startSplit(
             ClusterMap map, MapCommand.StartSplit command, IntPredicate canHoldNewGroup, long wallMillis) {
         Topology topology = map.topology();
@@ -41,7 +36,7 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
         return MapChange.Outcome.accept(map.withTopology(
                 command.measuredRange() == null
                         ? SplitPlanner.startSplit(topology, shard)
-                        : SplitPlanner.startAutomaticSplit(topology, shard, wallMillis)));
+                        : SplitPlanner.startAutomaticSplit(topology, map.settings(), shard, wallMillis)));
     }
 
     /** The map decides between a leader that abandons a split and another one that is about to hand over its range. */
@@ -67,8 +62,9 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
 
     @Override
     public void reportUsage(int shard, HashRange range, long storedBytes, long entriesPerSecond) {
-        if (context.settings().splitsAutomatically()
-                && (storedBytes > MAX_SHARD_BYTES || entriesPerSecond > MAX_ENTRIES_PER_SECOND)) {
+        ClusterSettings settings = context.getMap().settings();
+        if (storedBytes >> 20 >= settings.getValue(ClusterSettings.Setting.SPLIT_SIZE_MIB)
+                || entriesPerSecond >= settings.getValue(ClusterSettings.Setting.SPLIT_ENTRIES_PER_SECOND)) {
             metadata.sendCommand(null, new MapCommand.StartSplit(shard, range), _ -> {});
         }
     }

@@ -163,8 +163,7 @@ public record SimulationSettings(
                         shardCount == 6 ? 2 : 1,
                         scheduler.random.nextInt(1, 4),
                         placement.expiryRowsPerSecond(),
-                        scheduler.drawLogUniform(50 * MILLISECOND, SECOND),
-                        false));
+                        scheduler.drawLogUniform(50 * MILLISECOND, SECOND)));
     }
 
     /** The short token window allows for the delay of one hop only. */

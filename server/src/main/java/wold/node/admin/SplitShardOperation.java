@@ -6,10 +6,10 @@ import tools.jackson.databind.JsonNode;
 import wold.gateway.GatewayExtensions;
 import wold.gateway.api.ApiError;
 import wold.gateway.http.Response;
+import wold.item.ShardSplit;
 import wold.metadata.MapCommand;
 import wold.metadata.Requester;
 import wold.placement.Membership;
-import wold.placement.controller.SplitPlanner;
 
 /** {@code SplitShard}: starts to split one data shard in half. */
 record SplitShardOperation(Membership membership, Requester requester) implements GatewayExtensions.AdminOperation {
@@ -43,7 +43,7 @@ record SplitShardOperation(Membership membership, Requester requester) implement
                             case LIMIT_EXCEEDED ->
                                 ApiError.RESOURCE_IN_USE.toResponse(
                                         "Shard=%d takes part in an unfinished split, has a replica on a silent or nearly full node, or its range or the cluster has reached the limit of %d shards"
-                                                .formatted(shard, SplitPlanner.MAX_SHARD_COUNT));
+                                                .formatted(shard, ShardSplit.MAX_SHARD_COUNT));
                             default -> OperatorApi.createResponse(status);
                         }));
     }

@@ -52,6 +52,9 @@ public record ClusterConfig(
             "founders_file",
             "replacement_delay_seconds",
             "leader_sites",
+            "max_shards",
+            "split_entries_per_second",
+            "split_size_mib",
             // Ignored. Version 0.1.0 wrote it into every file.
             "avoid_slow_nodes",
             "client_timeout_millis",

@@ -139,10 +139,11 @@ public final class Controller {
                 context.settings().maxMovesPerNode(),
                 weightBalancer.getMaxMoveCount(current, context.getNanos()),
                 map.version() + 1));
-        if (context.settings().splitsAutomatically()) {
-            topology = SplitPlanner.splitForNodes(
-                    topology, liveness::canHoldNewGroup, context.loop().clock().getWallMillis());
-        }
+        topology = SplitPlanner.splitForNodes(
+                topology,
+                map.settings(),
+                liveness::canHoldNewGroup,
+                context.loop().clock().getWallMillis());
         LeaderPlacement leaders = planLeaders(topology, shedShards);
         return leaders.equals(topology.getLeaderPlacement()) ? topology : topology.withLeaderPlacement(leaders);
     }

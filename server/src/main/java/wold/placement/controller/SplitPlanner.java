@@ -6,15 +6,14 @@ import java.util.function.IntPredicate;
 import wold.item.HashRange;
 import wold.item.ShardRanges;
 import wold.item.ShardSplit;
+import wold.metadata.ClusterSettings;
 import wold.metadata.MapCommand;
 import wold.routing.Topology;
 
 /** The rules for starting splits and recording their progress, as functions of the topology. */
 public final class SplitPlanner {
-    /** Bounds the size of the map, and the futile splits of a shard with one large or busy partition. */
-    public static final int MAX_SHARD_COUNT = 4096;
 
-    private static final long MIN_RANGE_LENGTH = HashRange.HASH_COUNT / MAX_SHARD_COUNT;
+    private static final long MIN_RANGE_LENGTH = HashRange.HASH_COUNT / ShardSplit.MAX_SHARD_COUNT;
 
     /** Doubles with each abandoned split of a shard, because each uses up an id. */
     private static final long FIRST_BACKOFF_MILLIS = 30_000;
@@ -23,7 +22,7 @@ public final class SplitPlanner {
 
     /** A shard takes part in one split at a time. */
     public static boolean canSplit(ShardRanges ranges, int shard) {
-        return ranges.streamGroups().count() <= MAX_SHARD_COUNT
+        return ranges.streamGroups().count() <= ShardSplit.MAX_SHARD_COUNT
                 && ranges.getGroupCount() <= ShardRanges.MAX_SHARD_COUNT
                 && ranges.isDataShard(shard)
                 && ranges.getRange(shard).getLength() > MIN_RANGE_LENGTH
@@ -45,13 +44,17 @@ public final class SplitPlanner {
     }
 
     /** Unlike an operator's split, it waits for moves, and for other splits of shards with the same preferred leader. */
-    public static Topology startAutomaticSplit(Topology topology, int shard, long wallMillis) {
-        boolean isAllowed = canSplit(topology.getRanges(), shard)
-                && !isBackingOff(topology.getRanges(), shard, wallMillis)
-                && topology.getMoves().stream().noneMatch(move -> move.shard() == shard)
-                && topology.getRanges().listUnfinishedSplits().stream()
-                        .noneMatch(
-                                split -> topology.getCandidates(split.parent())[0] == topology.getCandidates(shard)[0]);
+    public static Topology startAutomaticSplit(
+            Topology topology, ClusterSettings settings, int shard, long wallMillis) {
+        // The count includes the metadata group. No shard splits before the map has adopted the cluster file's value.
+        boolean isAllowed =
+                topology.getRanges().streamGroups().count() <= settings.getValue(ClusterSettings.Setting.MAX_SHARDS, 0)
+                        && canSplit(topology.getRanges(), shard)
+                        && !isBackingOff(topology.getRanges(), shard, wallMillis)
+                        && topology.getMoves().stream().noneMatch(move -> move.shard() == shard)
+                        && topology.getRanges().listUnfinishedSplits().stream()
+                                .noneMatch(split ->
+                                        topology.getCandidates(split.parent())[0] == topology.getCandidates(shard)[0]);
         return isAllowed ? startSplit(topology, shard) : topology;
     }
 
@@ -82,7 +85,8 @@ public final class SplitPlanner {
     }
 
     /** Splits the shards whose ranges exceed one node's share in the largest site. */
-    static Topology splitForNodes(Topology topology, IntPredicate canHoldNewGroup, long wallMillis) {
+    static Topology splitForNodes(
+            Topology topology, ClusterSettings settings, IntPredicate canHoldNewGroup, long wallMillis) {
         int nodeCount = topology.getSites().stream()
                 .mapToInt(site -> topology.getHolderIds(site).length)
                 .reduce(1, Math::max);
@@ -90,7 +94,7 @@ public final class SplitPlanner {
         for (int shard : topology.getRanges().streamDataShards().toArray()) {
             if (topology.getRanges().getRange(shard).getLength() > Math.ceilDiv(HashRange.HASH_COUNT, nodeCount)
                     && Arrays.stream(topology.getReplicas(shard)).allMatch(canHoldNewGroup)) {
-                result = startAutomaticSplit(result, shard, wallMillis);
+                result = startAutomaticSplit(result, settings, shard, wallMillis);
             }
         }
         return result;

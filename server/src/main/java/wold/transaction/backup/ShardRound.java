@@ -25,14 +25,14 @@ final class ShardRound {
     private final SnapshotRequest.LeaderRequest request;
     private final Predicate<SnapshotState> isFinal;
     private final Consumer<Optional<List<SnapshotState>>> callback;
-    private final Map<Integer, SnapshotState> states = new TreeMap<>();
+    private final Map<Integer, SnapshotState> statesByOrdinal = new TreeMap<>();
     private int plannedShardCount;
     private int nextOrdinal;
     private int endOrdinal;
     private int runningCount;
     private boolean timedOut;
 
-    /** {@code callback} gets every shard's final state, in shard order, or nothing after a timeout. */
+    /** {@code callback} gets every shard's final state, in the order of the ordinals, or nothing after a timeout. */
     ShardRound(
             Router router,
             TimerWheel timers,
@@ -61,11 +61,10 @@ final class ShardRound {
         timedOut |= isTableChanged();
         while (!isTableChanged() && nextOrdinal < endOrdinal && runningCount < MAX_CONCURRENT_SHARDS) {
             runningCount++;
-            sendRequest(
-                    router.getRanges().getShardOfOrdinal(nextOrdinal++), timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
+            sendRequest(nextOrdinal++, timers.getNowMillis() + SHARD_TIMEOUT_MILLIS);
         }
         if (runningCount == 0) {
-            callback.accept(timedOut ? Optional.empty() : Optional.of(List.copyOf(states.values())));
+            callback.accept(timedOut ? Optional.empty() : Optional.of(List.copyOf(statesByOrdinal.values())));
         }
     }
 
@@ -73,20 +72,21 @@ final class ShardRound {
         return router.getRanges().getDataShardCount() != plannedShardCount;
     }
 
-    private void sendRequest(int shard, long deadlineMillis) {
+    private void sendRequest(int ordinal, long deadlineMillis) {
         if (isTableChanged()) {
             runningCount--;
             startShards();
             return;
         }
 
+        int shard = router.getRanges().getShardOfOrdinal(ordinal);
         int nodeId = router.getTarget(shard);
         transport.sendRequest(nodeId, shard, request, SHARD_TIMEOUT_MILLIS / 4, result -> {
             updateRoute(shard, nodeId, result);
             if (result instanceof SnapshotResult.ShardStatus(SnapshotState state) && isFinal.test(state)) {
-                states.put(shard, state);
+                statesByOrdinal.put(ordinal, state);
             } else if (timers.getNowMillis() < deadlineMillis) {
-                timers.scheduleTask(RETRY_DELAY_MILLIS, () -> sendRequest(shard, deadlineMillis));
+                timers.scheduleTask(RETRY_DELAY_MILLIS, () -> sendRequest(ordinal, deadlineMillis));
                 return;
             } else {
                 timedOut = true;

@@ -2,9 +2,11 @@ package wold.simulation.fault;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import wold.item.ShardRanges;
 import wold.metadata.ClusterMap;
+import wold.metadata.ClusterSettings;
 import wold.metadata.MapCommand;
 import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulatedLoop;
@@ -12,6 +14,7 @@ import wold.simulation.SimulatedLoop;
 /** Splits random shards in two of every three seeds, and checks that every split finishes. */
 public final class SplitDriver {
     private static final int MAX_SPLIT_COUNT = 6;
+    private static final int MAX_AUTOMATIC_SHARD_COUNT = 12;
 
     private final long seed;
 
@@ -21,6 +24,12 @@ public final class SplitDriver {
 
     public void scheduleSplits(SimulatedCluster cluster, long endNanos) {
         var random = new SplittableRandom(~seed);
+        if (seed % 7 == 0) {
+            // A site with more nodes than shards, or with large ranges, then causes splits too.
+            var settings = new ClusterSettings(
+                    Map.of(ClusterSettings.Setting.MAX_SHARDS.getName(), MAX_AUTOMATIC_SHARD_COUNT));
+            sendCommand(cluster.listLoops().getFirst(), new MapCommand.UpdateSettings(settings));
+        }
         for (int count = seed % 3 == 0 ? 0 : random.nextInt(1, MAX_SPLIT_COUNT + 1); count > 0; count--) {
             cluster.scheduler.scheduleTask(
                     random.nextLong(Math.max(1, endNanos - cluster.scheduler.getNanos())), () -> {
@@ -36,8 +45,11 @@ public final class SplitDriver {
     }
 
     public static void startSplit(SimulatedLoop loop, int shard) {
-        loop.execute(() ->
-                loop.getNodeLoop().getMembership().sendCommand(null, new MapCommand.StartSplit(shard, null), _ -> {}));
+        sendCommand(loop, new MapCommand.StartSplit(shard, null));
+    }
+
+    public static void sendCommand(SimulatedLoop loop, MapCommand command) {
+        loop.execute(() -> loop.getNodeLoop().getMembership().sendCommand(null, command, _ -> {}));
     }
 
     public static ShardRanges findNewestRanges(SimulatedCluster cluster) {

@@ -94,6 +94,7 @@ public final class SnapshotWorkload {
         private final Consumer<Boolean> onEnd;
         private long createdNanos;
         private int epoch;
+        private List<Long> nonces = List.of();
         private ShardRanges creatorRanges = cluster.ranges;
 
         /** {@code onEnd} gets whether every shard was read. */
@@ -113,11 +114,23 @@ public final class SnapshotWorkload {
                             createdNanos = scheduler.getNanos();
                             epoch = created.epoch();
                             ranges = creatorRanges;
-                            readShard(0);
+                            fetchNonces();
                         } else {
                             abortSnapshot(result);
                         }
                     });
+        }
+
+        private void fetchNonces() {
+            repeatCall((snapshots, answer) -> snapshots.describeSnapshot(token, answer), result -> {
+                nonces = ((SnapshotResult.Described) result).cutNonces();
+                if (nonces.size() < ranges.getDataShardCount()) {
+                    // The lease has ended, and another snapshot or a split has followed.
+                    abortSnapshot(Failure.CLOSED);
+                } else {
+                    readShard(0);
+                }
+            });
         }
 
         private void readShard(int shard) {
@@ -140,20 +153,22 @@ public final class SnapshotWorkload {
         private void readPage(int shard, byte[] startKey) {
             var range = new KeyRange(startKey, createKeyRange(shard).end());
             int maxRows = (int) scheduler.drawLogUniform(1, 100);
-            repeatCall((snapshots, answer) -> snapshots.readPage(epoch, range, maxRows, answer), result -> {
-                if (!(result instanceof SnapshotResult.Page page)) {
-                    abortSnapshot(result);
-                    return;
-                }
-                page.items().forEach(item -> addItem(range, item));
-                if (page.nextKey() != null) {
-                    readPage(shard, page.nextKey());
-                } else {
-                    repeatCall(
-                            (snapshots, answer) -> snapshots.releaseShards(token, shard, 1, answer),
-                            _ -> readShard(shard + 1));
-                }
-            });
+            repeatCall(
+                    (snapshots, answer) -> snapshots.readPage(epoch, nonces.get(shard), range, maxRows, answer),
+                    result -> {
+                        if (!(result instanceof SnapshotResult.Page page)) {
+                            abortSnapshot(result);
+                            return;
+                        }
+                        page.items().forEach(item -> addItem(range, item));
+                        if (page.nextKey() != null) {
+                            readPage(shard, page.nextKey());
+                        } else {
+                            repeatCall(
+                                    (snapshots, answer) -> snapshots.releaseShards(token, shard, 1, answer),
+                                    _ -> readShard(shard + 1));
+                        }
+                    });
         }
 
         private KeyRange createKeyRange(int ordinal) {

@@ -35,7 +35,19 @@ class SettingCommandTest {
             assertThat(setValue(cluster, "leader_sites", "2")).isZero();
 
             var expected = new NodeReport.Settings(
-                    Map.of("client_timeout_millis", 900, "leader_sites", 2, "replacement_delay_seconds", 30),
+                    Map.of(
+                            "client_timeout_millis",
+                            900,
+                            "leader_sites",
+                            2,
+                            "replacement_delay_seconds",
+                            30,
+                            "max_shards",
+                            4096,
+                            "split_entries_per_second",
+                            30_000,
+                            "split_size_mib",
+                            4096),
                     List.of("leader_sites = 1, but the cluster uses 2"));
             assertThat(Polling.waitUntil(Duration.ofMinutes(1), Duration.ofMillis(200), () -> {
                         ClusterStatus status = ClusterStatus.fetchStatus(client);
