@@ -28,6 +28,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [commit-protocol](commit-protocol.md): `Begin` and the votes replicate at the same time, and durable votes fix the outcome.
 - [commit-latency](commit-latency.md): The steps from three round trips to one, each with its gain.
 - [streams](streams.md): Votes capture changes, replicas append them to files that expire whole, and the client merges transactions.
+- [point-in-time-restore](point-in-time-restore.md): One stream of all tables, an ordinary backup as the base, and an offline merge.
 - [commit-timestamps](commit-timestamps.md): A transaction commits at the highest timestamp of its votes, and idle shards log a clock.
 - [protocol-models](protocol-models.md): Executable models check each rule of the protocols.
 - [multi-shard-reads](multi-shard-reads.md): Atomic reads take two passes, and use no clock.

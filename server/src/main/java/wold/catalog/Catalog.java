@@ -4,11 +4,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.DeletedTables;
+import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 import wold.metadata.Streams;
@@ -49,6 +51,13 @@ public interface Catalog {
     DeletedTables getDeletedTables();
 
     Streams getStreams();
+
+    int getNextTableId();
+
+    void updateArchive(MapCommand.UpdateArchive command, Consumer<MapStatus> callback);
+
+    /** Finds a commit timestamp that no write from before this call exceeds, and that every write from after {@code onFenced} does. */
+    void fenceTimestamps(LongConsumer onFenced, Consumer<MapStatus> onFailure);
 
     void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback);
 
@@ -94,7 +103,7 @@ public interface Catalog {
     /** Discards the rows of a deleted table. */
     void purgeTable(String name, UUID tableId, Consumer<MapStatus> callback);
 
-    /** Renames all staging tables in one atomic step. Changes nothing if one is missing or a new name is taken. */
+    /** Renames all staging tables in one atomic step. Changes nothing if one is missing or a new name is taken by a table that it does not replace. */
     void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback);
 
     void addAccessKey(AccessKey accessKey, Consumer<MapStatus> callback);

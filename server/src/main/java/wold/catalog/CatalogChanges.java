@@ -5,6 +5,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import wold.item.KeyLayout;
 import wold.item.RestorePoint;
+import wold.item.StreamDefinition;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.State;
@@ -22,7 +23,7 @@ import wold.metadata.TableUpdate;
 public record CatalogChanges(
         ControlContext context, @Nullable Requester requester, long clusterMillis) {
     /** No table or key is added beyond this map size, so that nodes can still be added. */
-    private static final int MAX_MAP_BYTES = 256 << 10;
+    static final int MAX_MAP_BYTES = 256 << 10;
 
     /** Another site's cluster time can lead this node's by the delay between them, and so can the stamp of an earlier request. */
     static final long ACTIVATION_LEAD_MILLIS = 50;
@@ -76,8 +77,15 @@ public record CatalogChanges(
         if (table.state() == State.UNDELETING) {
             return map.withTable(table.withState(table.id(), State.ACTIVE));
         }
-        ClusterMap changed = StreamChanges.markDisabling(map, table)
-                .withoutTable(table.name())
+        if (table.state() == State.REPLACING) {
+            return StreamChanges.disableReplacedStreams(
+                    map.withTable(table.withState(table.id(), State.ACTIVE)), table);
+        }
+        return removeTable(StreamChanges.markDisabling(map, table), table);
+    }
+
+    private ClusterMap removeTable(ClusterMap map, TableDefinition table) {
+        ClusterMap changed = map.withoutTable(table.name())
                 .withTableDeletions(map.tableDeletions().withDeletion(table));
         return table.state() == State.PURGING
                 ? changed
@@ -119,7 +127,7 @@ public record CatalogChanges(
 
     public Outcome markDeleting(ClusterMap map, String name, UUID tableId) {
         TableDefinition table = findTable(map, name, tableId);
-        if (table == null) {
+        if (table == null || table.state() == State.REPLACING) {
             return new Outcome(map, MapStatus.NOT_FOUND);
         }
         return table.deletionProtected()
@@ -159,21 +167,41 @@ public record CatalogChanges(
                         .withDeletedTables(map.deletedTables().withoutTable(table.id())));
     }
 
+    /** If {@code publications} replace a table, all their tables accept requests only once no node can use the replaced ones. */
     public Outcome renameTables(ClusterMap map, List<TablePublication> publications) {
+        boolean replacesTable =
+                publications.stream().anyMatch(publication -> publication.findReplacedTable(map) != null);
         ClusterMap changed = map;
         for (TablePublication publication : publications) {
             TableDefinition table = map.tables().get(publication.stagingName());
             if (table == null || !table.isActive() || !publication.matchesTable(table)) {
                 return new Outcome(map, MapStatus.NOT_FOUND);
             }
+            TableDefinition replaced = publication.findReplacedTable(changed);
+            if (replaced != null) {
+                if (replaced.deletionProtected()) {
+                    return new Outcome(map, MapStatus.PROTECTED);
+                }
+                changed = removeTable(changed, replaced.withState(replaced.id(), State.DELETING));
+            }
             if (changed.tables().containsKey(publication.name())) {
                 return new Outcome(map, MapStatus.ALREADY_EXISTS);
             }
 
-            RestorePoint restorePoint = map.tableDeletions()
+            RestorePoint restorePoint = changed.tableDeletions()
                     .createPointForRestoredTable(publication.name(), publication.sourceTableId(), publication.epoch());
-            changed = changed.withoutTable(table.name())
-                    .withTable(stampActivation(map, publication.applyTo(table), restorePoint));
+            TableDefinition published = stampActivation(changed, publication.applyTo(table), restorePoint)
+                    .withState(table.id(), replacesTable ? State.REPLACING : State.ACTIVE);
+            changed = changed.withoutTable(table.name()).withTable(published);
+            StreamDefinition stream = replaced == null
+                    ? null
+                    : map.streams()
+                            .findLatestStream(replaced.id())
+                            .filter(StreamDefinition::isOpen)
+                            .orElse(null);
+            if (stream != null) {
+                changed = addStream(changed, published, stream.view());
+            }
         }
         return Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, changed);
     }

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import wold.item.StreamDefinition;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableHistory;
@@ -167,6 +169,21 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
+    public int getNextTableId() {
+        return cache.getMap().nextTableId();
+    }
+
+    @Override
+    public void updateArchive(MapCommand.UpdateArchive command, Consumer<MapStatus> callback) {
+        sendCommand(command, status -> finishTransition(status, StreamDefinition.ALL_TABLES, callback));
+    }
+
+    @Override
+    public void fenceTimestamps(LongConsumer onFenced, Consumer<MapStatus> onFailure) {
+        new TimestampRounds(context, database.getStreams(), onFailure).fenceTimestamps(onFenced);
+    }
+
+    @Override
     public void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback) {
         sendCommand(new MapCommand.SetStreamRetention(retentionSeconds), callback);
     }
@@ -216,7 +233,13 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public void publishTables(List<TablePublication> publications, Consumer<MapStatus> callback) {
-        activateTables(new MapCommand.PublishTables(publications), result -> callback.accept(result.status()));
+        activateTables(new MapCommand.PublishTables(publications), result -> {
+            if (result.status() == MapStatus.OK) {
+                transitions.finishReplacements(callback);
+            } else {
+                callback.accept(result.status());
+            }
+        });
     }
 
     @Override

@@ -71,6 +71,18 @@ public final class StreamChanges {
                 .orElse(map);
     }
 
+    /** Disables the streams of the earlier tables with the name of {@code table}. */
+    static ClusterMap disableReplacedStreams(ClusterMap map, TableDefinition table) {
+        ClusterMap changed = map;
+        for (StreamDefinition stream : map.streams().entries()) {
+            TableDefinition owner = stream.table();
+            if (owner.name().equals(table.name()) && owner.id() != table.id()) {
+                changed = markDisabling(changed, owner.withState(owner.id(), TableDefinition.State.DELETING));
+            }
+        }
+        return changed;
+    }
+
     public static ClusterMap completeTransition(ClusterMap map, MapCommand.CompleteStream completion) {
         StreamDefinition stream =
                 map.streams().findStream(completion.streamId()).orElse(null);

@@ -1,7 +1,5 @@
 package wold.catalog;
 
-import java.util.LongSummaryStatistics;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import wold.item.StreamDefinition;
 import wold.item.StreamDefinition.Bounds;
@@ -11,10 +9,8 @@ import wold.metadata.MapStatus;
 import wold.metadata.MetadataClient;
 import wold.time.TimestampClock;
 import wold.transaction.changelog.StreamRequest;
-import wold.transaction.changelog.StreamResult;
 import wold.transaction.changelog.StreamShards;
 import wold.transaction.protocol.Command;
-import wold.transaction.protocol.Result;
 
 /**
  * Opens or closes a stream on every shard, and then in the map. The first round opens it, and finds a timestamp above every
@@ -26,9 +22,6 @@ final class StreamTransition {
     private final MetadataClient metadata;
     private final StreamDefinition stream;
     private final Consumer<MapStatus> callback;
-
-    /** The lowest and the highest of the timestamps of one round's {@link StreamResult.Changed}. */
-    private record Round(long minChangeTimestamp, long maxLastTimestamp) {}
 
     StreamTransition(
             ControlContext context,
@@ -52,41 +45,21 @@ final class StreamTransition {
             }
             runRound(
                     stream.isOpen(),
-                    first.maxLastTimestamp,
+                    first.maxLastTimestamp(),
                     second -> completeTransition(
                             stream.isOpen()
-                                    ? new Bounds(first.maxLastTimestamp, Long.MAX_VALUE, Long.MAX_VALUE)
+                                    ? new Bounds(first.maxLastTimestamp(), Long.MAX_VALUE, Long.MAX_VALUE)
                                     : new Bounds(
                                             stream.bounds().startTimestamp(),
-                                            second.minChangeTimestamp,
-                                            second.maxLastTimestamp)));
+                                            second.minChangeTimestamp(),
+                                            second.maxLastTimestamp())));
         });
     }
 
-    private void runRound(boolean isOpen, long minTimestamp, Consumer<Round> onFinished) {
+    private void runRound(boolean isOpen, long minTimestamp, Consumer<TimestampRounds.Round> onFinished) {
         var request = new StreamRequest.Change(
                 new Command.SetStream(stream.id(), stream.table().id(), stream.view(), isOpen, minTimestamp));
-        var timestamps = new LongSummaryStatistics();
-        BiConsumer<Integer, Consumer<Result>> sendRequest =
-                (shard, onResult) -> shards.sendRequest(shard, request, result -> {
-                    if (result instanceof StreamResult.Changed changed
-                            && changed.range()
-                                    .equals(context.getTopology().getRanges().getRange(shard))) {
-                        timestamps.accept(changed.changeTimestamp());
-                        timestamps.accept(changed.lastTimestamp());
-                        onResult.accept(new Result.Committed());
-                    } else {
-                        onResult.accept(new Result.Unknown());
-                    }
-                });
-        new ShardBroadcast(context, sendRequest, status -> {
-                    if (status == MapStatus.OK) {
-                        onFinished.accept(new Round(timestamps.getMin(), timestamps.getMax()));
-                    } else {
-                        callback.accept(status);
-                    }
-                })
-                .startRequests();
+        new TimestampRounds(context, shards, callback).runRound(request, onFinished);
     }
 
     private void completeTransition(Bounds bounds) {

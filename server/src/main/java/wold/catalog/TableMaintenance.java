@@ -75,7 +75,9 @@ public final class TableMaintenance {
     }
 
     private ClusterMap removeExpiredStreams(ClusterMap map) {
-        return map.withStreams(map.streams().withoutExpired(transitions.getTimestamp()));
+        long nowTimestamp = transitions.getTimestamp();
+        return ArchiveChanges.stopAbandonedArchive(
+                map.withStreams(map.streams().withoutExpired(nowTimestamp)), nowTimestamp);
     }
 
     /** Waits first, because the node that started the transition normally finishes it. */

@@ -1,6 +1,8 @@
 package wold.catalog;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -10,6 +12,7 @@ import wold.item.TableDefinition.State;
 import wold.metadata.ClusterMap;
 import wold.metadata.CoalescingQueue;
 import wold.metadata.ControlContext;
+import wold.metadata.DeletedTables;
 import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
 import wold.metadata.MetadataClient;
@@ -39,6 +42,61 @@ public final class TableTransitions {
                 });
     }
 
+    /** The controller later disables the streams of the replaced tables. */
+    void finishReplacements(Consumer<MapStatus> callback) {
+        runForAll(
+                context.getMap().tables().values().stream()
+                        .filter(table -> table.state() == State.REPLACING)
+                        .toList(),
+                (table, onDone) -> finishTransition(table.id(), onDone),
+                callback);
+    }
+
+    /** After the fence, no gateway uses a replaced table, or confirms the resend of a write that the restore has reverted. */
+    private void finishReplacement(ClusterMap map, TableDefinition table, Consumer<MapStatus> callback) {
+        List<TableDefinition> predecessors = map.deletedTables().entries().stream()
+                .map(DeletedTables.Entry::table)
+                .filter(deleted -> deleted.name().equals(table.name()))
+                .toList();
+        runForAll(
+                predecessors,
+                (deleted, onDone) -> new ShardBroadcast(
+                                context,
+                                (shard, onResult) ->
+                                        database.setTableHidden(deleted.id(), true, map.version(), shard, onResult),
+                                onDone)
+                        .startRequests(),
+                status -> {
+                    if (status == MapStatus.OK) {
+                        broadcastRequest(
+                                (shard, onResult) -> database.fenceMap(map.version(), shard, onResult),
+                                new MapCommand.CompleteTransition(table.name(), table.computeUuid(), table.state()),
+                                callback);
+                    } else {
+                        callback.accept(status);
+                    }
+                });
+    }
+
+    /** Runs {@code action} for all tables at once. Answers OK, or one of the failures. */
+    private static void runForAll(
+            List<TableDefinition> tables,
+            BiConsumer<TableDefinition, Consumer<MapStatus>> action,
+            Consumer<MapStatus> callback) {
+        List<MapStatus> statuses = new ArrayList<>();
+        Consumer<MapStatus> addStatus = status -> {
+            statuses.add(status);
+            if (statuses.size() > tables.size()) {
+                callback.accept(statuses.stream()
+                        .filter(other -> other != MapStatus.OK)
+                        .findFirst()
+                        .orElse(MapStatus.OK));
+            }
+        };
+        tables.forEach(table -> action.accept(table, addStatus));
+        addStatus.accept(MapStatus.OK);
+    }
+
     long getTimestamp() {
         return database.getStreams().getTimestamp();
     }
@@ -63,6 +121,8 @@ public final class TableTransitions {
                         }
                     })
                     .startRounds();
+        } else if (table != null && table.state() == State.REPLACING) {
+            finishReplacement(map, table, callback);
         } else if (table != null) {
             broadcastRequest(
                     table.state() == State.PURGING

@@ -9,6 +9,18 @@ package wold.item;
  */
 public record StreamDefinition(
         int id, TableDefinition table, StreamView view, long creationMillis, State state, Bounds bounds) {
+    /** Stands for the table of a continuous backup's stream, which has every write of every table. It needs no old items. */
+    public static final TableDefinition ALL_TABLES = new TableDefinition(
+            0,
+            "*",
+            new TableDefinition.KeyAttribute("key", TableDefinition.KeyType.B),
+            null,
+            0,
+            false,
+            null,
+            false,
+            ConflictMode.EXCLUSIVE);
+
     /** Each of the states in -ING lasts until every shard has confirmed it. */
     public enum State {
         ENABLING,
@@ -23,6 +35,10 @@ public record StreamDefinition(
      */
     public record Bounds(long startTimestamp, long endTimestamp, long lastTimestamp) {
         public static final Bounds UNKNOWN = new Bounds(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    public boolean hasAllTables() {
+        return table.id() == ALL_TABLES.id();
     }
 
     public boolean isOpen() {

@@ -199,7 +199,9 @@ public record TableDefinition(
         /** The shards accept the table again. */
         UNDELETING,
         /** The shards open the stream of a new table. */
-        CREATING
+        CREATING,
+        /** A restored table has the name, and the shards reject the table that it replaces. */
+        REPLACING
     }
 
     /** The name and type of a key attribute. */

@@ -50,6 +50,7 @@ public final class ClusterMapCodec {
     private static final int UNDELETING_FLAG = 32;
     private static final int OPTIONS_FLAG = 64;
     private static final int CREATING_FLAG = 128;
+    private static final int REPLACING_FLAGS = CREATING_FLAG | DELETING_FLAG;
 
     // The flags of an access key before format 4. Format 1 has a boolean here, which equals DATA_RIGHTS_FLAG.
     private static final int DATA_RIGHTS_FLAG = 1;
@@ -319,6 +320,7 @@ public final class ClusterMapCodec {
                     case PURGING -> PURGING_FLAG;
                     case UNDELETING -> UNDELETING_FLAG;
                     case CREATING -> CREATING_FLAG;
+                    case REPLACING -> REPLACING_FLAGS;
                 }
                 | (history.restored() ? RESTORED_FLAG : 0)
                 | (table.conflictMode() == ConflictMode.PIPELINED ? PIPELINED_FLAG : 0));
@@ -384,6 +386,7 @@ public final class ClusterMapCodec {
                 timeToLiveAttribute,
                 switch (flags & (DELETING_FLAG | PURGING_FLAG | UNDELETING_FLAG | CREATING_FLAG)) {
                     case CREATING_FLAG -> TableDefinition.State.CREATING;
+                    case REPLACING_FLAGS -> TableDefinition.State.REPLACING;
                     case DELETING_FLAG -> TableDefinition.State.DELETING;
                     case PURGING_FLAG -> TableDefinition.State.PURGING;
                     case UNDELETING_FLAG -> TableDefinition.State.UNDELETING;

@@ -41,6 +41,15 @@ public sealed interface MapCommand {
     /** Every shard has dropped the deleted table. */
     record CompletePurge(int tableId) implements MapCommand {}
 
+    record UpdateArchive(ArchiveAction action, ArchiveStatus status) implements MapCommand {}
+
+    /** START opens a new stream of all tables. The others apply only to the stream of the status. */
+    enum ArchiveAction {
+        START,
+        REPORT,
+        STOP
+    }
+
     record PublishTables(List<TablePublication> publications) implements MapCommand {}
 
     record AddAccessKey(AccessKey accessKey) implements MapCommand {}

@@ -37,14 +37,15 @@ final class MapCommandCodec {
         ADD_NODE,
         REMOVE_NODE,
         UPDATE_SITE,
-        START_SPLIT,
-        ADVANCE_SPLIT,
         REPORT_VERSIONS,
         FINALIZE_UPGRADE,
         INITIALIZE_SETTINGS,
         UPDATE_SETTINGS,
         COMPLETE_STREAM,
-        SET_STREAM_RETENTION
+        SET_STREAM_RETENTION,
+        START_SPLIT,
+        ADVANCE_SPLIT,
+        UPDATE_ARCHIVE
     }
 
     private enum UpdateType {
@@ -137,6 +138,12 @@ final class MapCommandCodec {
                 writeEnum(writer, CommandType.PUBLISH_TABLES);
                 writeList(writer, publish.publications(), MapCommandCodec::writePublication);
             }
+
+            case MapCommand.UpdateArchive update -> {
+                writeEnum(writer, CommandType.UPDATE_ARCHIVE);
+                writeEnum(writer, update.action());
+                update.status().writeTo(writer);
+            }
             case MapCommand.AddAccessKey add -> {
                 writeEnum(writer, CommandType.ADD_ACCESS_KEY);
                 ClusterMapCodec.writeAccessKey(writer, add.accessKey());
@@ -215,6 +222,10 @@ final class MapCommandCodec {
                         readString(reader), readUuid(reader), reader.readEnum(TableDefinition.State.values()));
             case COMPLETE_PURGE -> new MapCommand.CompletePurge(reader.readVarint());
             case PUBLISH_TABLES -> new MapCommand.PublishTables(readList(reader, MapCommandCodec::readPublication));
+
+            case UPDATE_ARCHIVE ->
+                new MapCommand.UpdateArchive(
+                        reader.readEnum(MapCommand.ArchiveAction.values()), ArchiveStatus.readFrom(reader));
             case ADD_ACCESS_KEY -> new MapCommand.AddAccessKey(ClusterMapCodec.readAccessKey(reader));
             case REVOKE_ACCESS_KEY -> new MapCommand.RevokeAccessKey(readString(reader));
             case RECORD_KEY_USE -> new MapCommand.RecordKeyUse(readString(reader), reader.readLong());
@@ -295,6 +306,7 @@ final class MapCommandCodec {
         writeEnum(writer, publication.conflictMode());
         writeNullable(writer, publication.sourceTableId(), MapCommandCodec::writeUuid);
         writer.writeVarint(publication.epoch());
+        writeNullable(writer, publication.replacedTableId(), MapCommandCodec::writeUuid);
     }
 
     private static TablePublication readPublication(ByteReader reader) {
@@ -306,7 +318,8 @@ final class MapCommandCodec {
                 readNullable(reader, ClusterMapCodec::readString),
                 reader.readEnum(ConflictMode.values()),
                 readNullable(reader, MapCommandCodec::readUuid),
-                reader.readVarint());
+                reader.readVarint(),
+                readNullable(reader, MapCommandCodec::readUuid));
     }
 
     private static void writeTarget(ByteWriter writer, CommandType type, String tableName, UUID tableId) {

@@ -11,10 +11,10 @@ import wold.item.StreamView;
 import wold.time.TimestampClock;
 
 /** The cluster's streams, oldest first. They share one retention, since they share their files. */
-public record Streams(int retentionSeconds, List<StreamDefinition> entries) {
+public record Streams(int retentionSeconds, List<StreamDefinition> entries, ArchiveStatus archive) {
     public static final int MIN_RETENTION_SECONDS = 60;
     public static final int MAX_RETENTION_SECONDS = 7 * 24 * 3600;
-    public static final Streams NONE = new Streams(24 * 3600, List.of());
+    public static final Streams NONE = new Streams(24 * 3600, List.of(), ArchiveStatus.NONE);
 
     public Optional<StreamDefinition> findStream(int streamId) {
         return entries.stream().filter(stream -> stream.id() == streamId).findFirst();
@@ -32,7 +32,8 @@ public record Streams(int retentionSeconds, List<StreamDefinition> entries) {
                 retentionSeconds,
                 Stream.concat(entries.stream().filter(other -> other.id() != stream.id()), Stream.of(stream))
                         .sorted(Comparator.comparingInt(StreamDefinition::id))
-                        .toList());
+                        .toList(),
+                archive);
     }
 
     /** Returns the timestamp below which records have expired. A recovery restarts the retention of all records. */
@@ -49,7 +50,8 @@ public record Streams(int retentionSeconds, List<StreamDefinition> entries) {
                 retentionSeconds,
                 entries.stream()
                         .filter(stream -> stream.bounds().lastTimestamp() >= expiryTimestamp)
-                        .toList());
+                        .toList(),
+                archive);
     }
 
     void writeTo(ByteWriter writer) {
@@ -60,6 +62,7 @@ public record Streams(int retentionSeconds, List<StreamDefinition> entries) {
                     .writeByte(stream.state().ordinal());
             writeBounds(target, stream.bounds());
         });
+        archive.writeTo(writer);
     }
 
     static Streams readFrom(ByteReader reader) {
@@ -73,7 +76,8 @@ public record Streams(int retentionSeconds, List<StreamDefinition> entries) {
                                 source.readEnum(StreamView.values()),
                                 source.readVarlong(),
                                 source.readEnum(StreamDefinition.State.values()),
-                                readBounds(source))));
+                                readBounds(source))),
+                ArchiveStatus.readFrom(reader));
     }
 
     static void writeBounds(ByteWriter writer, StreamDefinition.Bounds bounds) {

@@ -2,6 +2,7 @@ package wold.placement;
 
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import wold.catalog.ArchiveChanges;
 import wold.catalog.CatalogChanges;
 import wold.catalog.StreamChanges;
 import wold.metadata.ClusterMap;
@@ -21,8 +22,10 @@ record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis, In
             case MapCommand.CreateTable create -> catalog.createTable(map, create.definition(), create.streamView());
             case MapCommand.CompleteStream complete -> Outcome.accept(StreamChanges.completeTransition(map, complete));
             case MapCommand.SetStreamRetention retention ->
-                Outcome.accept(map.withStreams(
-                        new Streams(retention.retentionSeconds(), map.streams().entries())));
+                Outcome.accept(map.withStreams(new Streams(
+                        retention.retentionSeconds(),
+                        map.streams().entries(),
+                        map.streams().archive())));
             case MapCommand.UpdateTable update ->
                 catalog.updateTable(map, update.name(), update.tableId(), update.update());
             case MapCommand.DeleteTable delete -> catalog.markDeleting(map, delete.name(), delete.tableId());
@@ -32,6 +35,9 @@ record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis, In
                 Outcome.accept(catalog.completeTransition(map, complete.name(), complete.tableId(), complete.state()));
             case MapCommand.CompletePurge complete ->
                 Outcome.accept(map.withDeletedTables(map.deletedTables().withoutTable(complete.tableId())));
+            case MapCommand.UpdateArchive update ->
+                ArchiveChanges.updateArchive(map, update, context.loop().clock().getWallMillis());
+
             case MapCommand.PublishTables publish -> catalog.renameTables(map, publish.publications());
             case MapCommand.AddAccessKey add -> catalog.addAccessKey(map, add.accessKey());
             case MapCommand.RevokeAccessKey revoke -> catalog.revokeAccessKey(map, revoke.id());

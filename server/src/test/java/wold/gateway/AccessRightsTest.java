@@ -61,6 +61,9 @@ class AccessRightsTest {
             UpdateTimeToLive | manage-tables | {@NAME,'TimeToLiveSpecification':{'Enabled':true,'AttributeName':'t'}}
             PublishTables | manage-tables | {'Tables':[{'StagingTableName':'merchants',@NAME}]}
             ResetDateFloor | manage-cluster | {}
+            FenceTimestamps | backup | {}
+            DescribeArchive | backup | {'Unknown':1}
+            UpdateArchive | backup | {}
             CreateAccessKey | manage-keys | {}
             ListAccessKeys | manage-keys | {}
             DeleteAccessKey | manage-keys | {}

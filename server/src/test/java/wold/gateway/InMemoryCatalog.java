@@ -6,12 +6,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import wold.catalog.Catalog;
 import wold.item.KeyLayout;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.DeletedTables;
+import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 import wold.metadata.Streams;
@@ -204,6 +206,21 @@ final class InMemoryCatalog implements Catalog {
     @Override
     public Streams getStreams() {
         return Streams.NONE;
+    }
+
+    @Override
+    public int getNextTableId() {
+        return nextTableId;
+    }
+
+    @Override
+    public void updateArchive(MapCommand.UpdateArchive command, Consumer<MapStatus> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void fenceTimestamps(LongConsumer onFenced, Consumer<MapStatus> onFailure) {
+        onFenced.accept(1);
     }
 
     @Override

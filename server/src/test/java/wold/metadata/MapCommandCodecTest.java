@@ -62,7 +62,10 @@ class MapCommandCodecTest {
                 new MapCommand.CompleteTransition("orders", id, TableDefinition.State.UNDELETING),
                 new MapCommand.CompletePurge(9),
                 new MapCommand.PublishTables(List.of(new TablePublication(
-                        "staging", id, "orders", true, "t", ConflictMode.PIPELINED, new UUID(3, 4), 6))),
+                        "staging", id, "orders", true, "t", ConflictMode.PIPELINED, new UUID(3, 4), 6, id))),
+                new MapCommand.UpdateArchive(
+                        MapCommand.ArchiveAction.REPORT,
+                        new ArchiveStatus("id", 1, 2, 3, 4, List.of(new ArchiveStatus.Window(-5, 6)))),
                 new MapCommand.AddAccessKey(key),
                 new MapCommand.RevokeAccessKey("id"),
                 new MapCommand.RecordKeyUse("id", 7),

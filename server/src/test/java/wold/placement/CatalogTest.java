@@ -54,7 +54,7 @@ class CatalogTest {
         int firstId = catalog.getTable("first.staging").id();
         List<TablePublication> changes = Stream.of("first", "second")
                 .map(name -> new TablePublication(
-                        name + ".staging", null, name, false, null, ConflictMode.EXCLUSIVE, null, 0))
+                        name + ".staging", null, name, false, null, ConflictMode.EXCLUSIVE, null, 0, null))
                 .toList();
         assertThat(cluster.awaitStatus(callback -> catalog.publishTables(changes, callback)))
                 .isEqualTo(MapStatus.ALREADY_EXISTS);

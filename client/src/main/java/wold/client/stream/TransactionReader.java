@@ -91,6 +91,14 @@ public final class TransactionReader implements AutoCloseable {
                 streams, new StreamPosition(computeStreamsId(streams), timestamp, StreamPosition.LAST_ID));
     }
 
+    /** Starts with the first transaction whose commit timestamp exceeds {@code timestamp}. */
+    public static TransactionReader openReaderAfter(StreamConnection connection, List<String> tables, long timestamp)
+            throws InterruptedException {
+        List<TableStream> streams = describeStreams(connection, tables);
+        return new TransactionReader(
+                streams, new StreamPosition(computeStreamsId(streams), timestamp, StreamPosition.LAST_ID));
+    }
+
     /** Continues after {@code position}. */
     public static TransactionReader resumeReader(
             StreamConnection connection, List<String> tables, StreamPosition position) throws InterruptedException {

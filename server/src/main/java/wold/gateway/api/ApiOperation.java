@@ -13,6 +13,7 @@ import wold.gateway.api.item.TransactWriteRequest;
 import wold.gateway.api.item.TransactionStatusRequests;
 import wold.gateway.api.item.WriteItemRequest;
 import wold.gateway.api.item.WriteKind;
+import wold.gateway.api.stream.ArchiveRequests;
 import wold.gateway.api.stream.DescribeStreamRequest;
 import wold.gateway.api.stream.GetRecordsRequest;
 import wold.gateway.api.stream.GetShardIteratorRequest;
@@ -110,6 +111,9 @@ record ApiOperation(String name, Access access, Rights sufficientRights, Functio
                         Access.READ_TABLES,
                         TABLE_RIGHTS,
                         ContinuousBackupsRequests::prepareDescribe),
+                new ApiOperation("FenceTimestamps", Access.BACK_UP, Right.BACKUP, ArchiveRequests::prepareFence),
+                new ApiOperation("DescribeArchive", Access.BACK_UP, Right.BACKUP, ArchiveRequests::prepareDescribe),
+                new ApiOperation("UpdateArchive", Access.BACK_UP, Right.BACKUP, ArchiveRequests::prepareUpdate),
                 new ApiOperation("ListTagsOfResource", Access.READ_TABLES, TABLE_RIGHTS, TagRequests::prepareList),
                 new ApiOperation("TagResource", Access.ADMINISTER, Right.MANAGE_TABLES, TagRequests::prepareTag),
                 new ApiOperation("UntagResource", Access.ADMINISTER, Right.MANAGE_TABLES, TagRequests::prepareUntag),

@@ -181,6 +181,7 @@ public final class Tables {
                 + switch (table.state()) {
                     case CREATING -> "created";
                     case UNDELETING -> "undeleted";
+                    case REPLACING -> "replaced";
                     case ACTIVE, DELETING, PURGING -> "deleted";
                 };
     }

@@ -8,9 +8,12 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.item.KeyLayout;
+import wold.item.StreamDefinition;
 import wold.runtime.SeriesKeys;
 import wold.runtime.ShardStore;
 import wold.transaction.protocol.Capture;
+import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.FieldCodec;
 import wold.transaction.protocol.ItemChange;
@@ -64,32 +67,54 @@ public final class AppliedStreams {
 
     /** Appends the records of one shard's part of a commit. {@code lastTimestamp} is the shard's highest. */
     public void appendRecords(ChangeRecord.Origin origin, List<ItemChange> changes, long lastTimestamp) {
+        Command.SetStream archive = findArchiveState();
         boolean hasFinishedRow = false;
         for (ItemChange change : changes) {
             Capture capture = change.capture();
-            if (capture == null) {
-                continue;
+            if (capture != null) {
+                hasFinishedRow |= appendRecord(capture, origin, change, lastTimestamp);
             }
-            Series series = seriesByStreamId.computeIfAbsent(capture.streamId(), Series::new);
-            ByteWriter row = series.row != null ? series.row : startRow(series);
-            var position = new RecordPosition(lastTimestamp, series.lastPosition.ordinal() + 1);
-            new ChangeRecord(
-                            position,
-                            origin,
-                            getKind(change, capture),
-                            change.key(),
-                            capture.oldImage(),
-                            capture.hasNewImage() ? change.value() : null)
-                    .writeTo(row, series.lastPosition);
-            series.lastPosition = position;
-            if (row.getLength() >= TARGET_ROW_BYTES) {
-                finishRow(series);
-                hasFinishedRow = true;
+            if (archive != null
+                    && change.isWrite()
+                    && KeyLayout.getTableId(change.key()) >= KeyLayout.FIRST_USER_TABLE_ID
+                    && !KeyLayout.isIndexEntry(change.key())) {
+                hasFinishedRow |= appendRecord(
+                        new Capture(archive.streamId(), false, false, true, null), origin, change, lastTimestamp);
             }
         }
         if (hasFinishedRow) {
             resolvedTimestamp = computeResolvedTimestamp.getAsLong();
         }
+    }
+
+    /** Returns whether every write has a record, in the stream of a continuous backup. */
+    public boolean recordsAllWrites() {
+        return findArchiveState() != null;
+    }
+
+    private Command.@Nullable SetStream findArchiveState() {
+        return states.findOpenState(StreamDefinition.ALL_TABLES.id());
+    }
+
+    /** Returns whether that has finished a row. */
+    private boolean appendRecord(Capture capture, ChangeRecord.Origin origin, ItemChange change, long lastTimestamp) {
+        Series series = seriesByStreamId.computeIfAbsent(capture.streamId(), Series::new);
+        ByteWriter row = series.row != null ? series.row : startRow(series);
+        var position = new RecordPosition(lastTimestamp, series.lastPosition.ordinal() + 1);
+        new ChangeRecord(
+                        position,
+                        origin,
+                        getKind(change, capture),
+                        change.key(),
+                        capture.oldImage(),
+                        capture.hasNewImage() ? change.value() : null)
+                .writeTo(row, series.lastPosition);
+        series.lastPosition = position;
+        if (row.getLength() < TARGET_ROW_BYTES) {
+            return false;
+        }
+        finishRow(series);
+        return true;
     }
 
     /** Puts all appended records into the store. */

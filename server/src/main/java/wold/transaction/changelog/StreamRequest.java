@@ -17,25 +17,38 @@ public sealed interface StreamRequest {
      */
     record Read(int streamId, StreamCursor cursor, int maxBytes, long mapVersion) implements StreamRequest {}
 
+    /** The leader logs a timestamp above {@code minTimestamp}. Answered with Changed. */
+    record Fence(long minTimestamp) implements StreamRequest {}
+
+    /** The first byte of the encoding. */
+    enum Type {
+        READ,
+        CHANGE,
+        FENCE
+    }
+
     default boolean needsLeader() {
         return !(this instanceof Read read) || read.maxBytes == 0;
     }
 
     default void writeTo(ByteWriter writer) {
         switch (this) {
-            case Change change -> CommandCodec.writeSetStream(writer.writeBoolean(true), change.command);
+            case Change change -> CommandCodec.writeSetStream(writer.writeByte(Type.CHANGE.ordinal()), change.command);
+            case Fence fence -> writer.writeByte(Type.FENCE.ordinal()).writeLong(fence.minTimestamp);
             case Read read ->
                 read.cursor
-                        .writeTo(writer.writeBoolean(false).writeVarint(read.streamId))
+                        .writeTo(writer.writeByte(Type.READ.ordinal()).writeVarint(read.streamId))
                         .writeVarint(read.maxBytes)
                         .writeVarint(read.mapVersion);
         }
     }
 
     static StreamRequest readFrom(ByteReader reader) {
-        return reader.readBoolean()
-                ? new Change(CommandCodec.readSetStream(reader))
-                : new Read(
-                        reader.readVarint(), StreamCursor.readFrom(reader), reader.readVarint(), reader.readVarlong());
+        return switch (reader.readEnum(Type.values())) {
+            case CHANGE -> new Change(CommandCodec.readSetStream(reader));
+            case FENCE -> new Fence(reader.readLong());
+            case READ ->
+                new Read(reader.readVarint(), StreamCursor.readFrom(reader), reader.readVarint(), reader.readVarlong());
+        };
     }
 }

@@ -74,6 +74,13 @@ public final class LeaderTimestamps {
         }
     }
 
+    /** Appends a clock entry whose timestamp, which it returns, exceeds {@code timestamp} and every earlier one. */
+    public long logTimestampAbove(long timestamp) {
+        lastTimestamp = Math.max(lastTimestamp, timestamp) + 1;
+        appendClockEntry();
+        return lastTimestamp;
+    }
+
     /** Logs the clock once per interval until the term ends, unless the shard refuses writes for a lack of space. */
     public void scheduleClockEntries() {
         scheduleClockEntry(readClock() / ENTRY_INTERVAL_MICROS + 1);

@@ -450,7 +450,8 @@ public final class ShardState {
         int offset = changes.getPosition();
         int length = changes.getRemaining();
         boolean hasCapture = ItemChange.installAll(changes, store, droppedTableIds);
-        if (!hasCapture && ((listener == null && changeListener == null) || length == 0)) {
+        if (!hasCapture
+                && (length == 0 || (listener == null && changeListener == null && !streams.recordsAllWrites()))) {
             return;
         }
         List<ItemChange> decoded = ItemChange.decodeAll(changes.wrap(changes.getArray(), offset, length));

@@ -70,6 +70,7 @@ public final class StreamHost implements MessageHandler {
         }
         switch (request) {
             case StreamRequest.Change change -> changeStream(replica, change.command(), deadlineMillis, sendReply);
+            case StreamRequest.Fence fence -> logFence(replica, fence.minTimestamp(), deadlineMillis, sendReply);
             case StreamRequest.Read read -> {
                 var caller = new Caller(senderId, loopIndex, requestId, 0, deadlineMillis, 0, read.mapVersion());
                 Runnable submitRead = () -> reader.submitRead(address, caller, read, sendReply);
@@ -98,6 +99,17 @@ public final class StreamHost implements MessageHandler {
                 deadlineMillis,
                 () -> sendReply.accept(new StreamResult.Changed(
                         changeTimestamp, leader.state.getTimestamps().getLastTimestamp(), leader.range)));
+    }
+
+    private void logFence(
+            LocalReplica replica, long minTimestamp, long deadlineMillis, Consumer<StreamResult> sendReply) {
+        ShardLeader leader = Objects.requireNonNull(replica.getLeader());
+        long timestamp = leader.timestamps.logTimestampAbove(minTimestamp);
+        awaitResolution(
+                replica,
+                deadlineMillis,
+                () -> sendReply.accept(new StreamResult.Changed(
+                        timestamp, leader.state.getTimestamps().getLastTimestamp(), leader.range)));
     }
 
     /** Runs {@code action} once the leader has applied the writes and votes of its current tail, unless its term or the deadline ends first. */

@@ -67,6 +67,9 @@ class StreamTest {
         for (SimulatedMachine machine : scenario.cluster.listMachines(candidate -> !candidate.member.gatewayOnly())) {
             putVersions(version, version + 20);
             version += 20;
+            // A checkpoint moves the records from the write buffers into stream files.
+            scenario.scheduler.runFor(80 * SECOND);
+            assertThat(countStreamFiles()).isPositive();
             scenario.simulation.waitUntilQuiescent();
             Scenario.killMachine(machine);
             machine.disk.eraseContents();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapStatus;
@@ -300,6 +301,67 @@ class RestoredTableResendTest {
         assertThat(SimulatedApi.getErrorType(
                         api.sendRequest("DescribeTransaction", "{'ClientRequestToken':'reverted'}")))
                 .isIn(UNKNOWN, "ServiceUnavailable");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UpdateItem", "TransactWriteItems"})
+    void confirmsNoRevertedWriteAfterAReplacement(String operation) {
+        sendWrite(operation, "reverted");
+        ClusterMap staleMap = waitForMap();
+        api.sendSuccessfulRequest("PublishTables", stageReplacement());
+
+        api.staleVersion = staleMap.version();
+        api.staleTables.putAll(staleMap.tables());
+        assertThat(sendWrite(operation, "reverted")).isIn(UNKNOWN, "ServiceUnavailable");
+        api.staleVersion = 0;
+        api.staleTables.clear();
+        assertThat(sendWrite(operation, "reverted")).isEqualTo(UNKNOWN);
+        assertThat(sendWrite(operation, "later")).isEmpty();
+        assertThat(sendWrite(operation, "later")).isEmpty();
+        assertThat(readWriteCount("accounts")).isOne();
+    }
+
+    @Test
+    void completesAReplacementAfterACrashOfAllNodes() {
+        api.sendSuccessfulRequest(
+                "UpdateTable",
+                "{'TableName':'accounts','StreamSpecification':{'StreamEnabled':true,'StreamViewType':'KEYS_ONLY'}}");
+        sendWrite("UpdateItem", "reverted");
+        TableDefinition replaced = waitForMap().tables().get("accounts");
+        var _ = api.startRequest("PublishTables", stageReplacement(), 0);
+        while (scenario.cluster
+                .machines
+                .getFirst()
+                .getProcess()
+                .getNode()
+                .getMap()
+                .tables()
+                .containsKey(STAGING_NAME)) {
+            scenario.scheduler.runFor(Scheduler.SECOND / 100);
+        }
+        scenario.cluster.machines.forEach(Scenario::killMachine);
+        scenario.cluster.machines.forEach(machine -> machine.startProcess());
+        scenario.scheduler.runFor(2 * Scheduler.SECOND);
+        assertThat(sendWrite("UpdateItem", "early")).isEqualTo("ServiceUnavailable");
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("DeleteTable", "{'TableName':'accounts'}")))
+                .isEqualTo("ResourceInUseException");
+
+        scenario.scheduler.runFor(60 * Scheduler.SECOND);
+        assertThat(readWriteCount("accounts")).isZero();
+        assertThat(sendWrite("UpdateItem", "reverted")).isEqualTo(UNKNOWN);
+        ClusterMap map = waitForMap();
+        assertThat(map.streams().entries())
+                .extracting(StreamDefinition::state)
+                .containsExactly(StreamDefinition.State.DISABLED, StreamDefinition.State.ENABLED);
+        assertThat(map.deletedTables().findEntry("accounts", replaced.computeUuid()))
+                .isPresent();
+    }
+
+    /** Returns the request that replaces {@code accounts} with an empty table. */
+    private String stageReplacement() {
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(STAGING_NAME));
+        return "{'Tables':[{'TableName':'accounts','StagingTableName':'%s','ReplacedTableId':'%s'}]}"
+                .formatted(STAGING_NAME, waitForMap().tables().get("accounts").computeUuid());
     }
 
     private ClusterMap waitForMap() {

@@ -208,6 +208,8 @@ class BackupRestoreTest extends BackupTestBase {
         importTable("recent", createItems(1));
         Path backup = directory.resolve("backup");
         runBackup(backup, "--table recent").requireSuccess();
+        // The cluster recognizes only its latest snapshot.
+        runBackup(directory.resolve("later"), "--table recent").requireSuccess();
         client.callCluster("DeleteTable", Map.of("TableName", "recent"));
         Process restore = startRestore(backup, "");
         try {

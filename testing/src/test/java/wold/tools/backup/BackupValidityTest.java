@@ -288,9 +288,12 @@ class BackupValidityTest extends BackupTestBase {
     void waitsForTokensWhateverTheSourcesWallClockSaid(boolean isReadAsExport) throws Exception {
         String name = "skewed_" + isReadAsExport;
         createTable(name);
-        runBackup(directory, "--table " + name).requireSuccess();
+        Path backup = directory.resolve("backup");
+        runBackup(backup, "--table " + name).requireSuccess();
+        // The cluster recognizes only its latest snapshot.
+        runBackup(directory.resolve("later"), "--table " + name).requireSuccess();
         client.callCluster("DeleteTable", Map.of("TableName", name));
-        Path input = isReadAsExport ? new BackupDirectory(directory).getExportDirectory(name) : directory;
+        Path input = isReadAsExport ? new BackupDirectory(backup).getExportDirectory(name) : backup;
         Path manifest = input.resolve(isReadAsExport ? BackupDirectory.SUMMARY_NAME : "backup.json");
         Files.writeString(
                 manifest,

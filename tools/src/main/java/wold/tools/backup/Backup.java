@@ -23,7 +23,7 @@ import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
 
 /** One worker's run of {@code wold backup}. The worker that finds every part in the directory completes the backup. */
-final class Backup {
+public final class Backup {
     private final BackupCommand options;
     private final AdminClient adminClient;
     private final ClusterClient cluster;
@@ -32,19 +32,19 @@ final class Backup {
     private final String name;
     private final String snapshotToken;
 
-    Backup(BackupCommand options, AdminClient adminClient, PrintWriter log) {
+    public Backup(BackupCommand options, Path outputDirectory, AdminClient adminClient, PrintWriter log) {
         this.options = options;
         this.adminClient = adminClient;
         this.log = log;
         cluster = new ClusterClient(adminClient);
-        directory = new BackupDirectory(options.outputDirectory);
+        directory = new BackupDirectory(outputDirectory);
         name = Objects.requireNonNullElse(options.name, UUID.randomUUID().toString());
         // With the name as its token, a single worker would join the snapshot of a killed backup of that name.
         snapshotToken = options.workerCount == 1 ? UUID.randomUUID().toString() : name;
     }
 
     /** Returns the summary line. */
-    String runBackup() {
+    public String runBackup() {
         if (options.workerCount == 1 ? directory.hasFiles() : Files.exists(directory.getManifestFile())) {
             throw new CommandException("output directory " + directory.path() + " is not empty; choose a new one");
         }

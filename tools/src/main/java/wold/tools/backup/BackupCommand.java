@@ -12,6 +12,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import wold.node.backup.SnapshotApi;
+import wold.tools.archive.ArchiveOptions;
+import wold.tools.archive.Archiver;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
@@ -30,10 +32,16 @@ public final class BackupCommand implements Runnable {
     @Mixin
     private FileKeyOptions keyOptions = new FileKeyOptions();
 
-    FileCipher cipher = FileCipher.PLAINTEXT;
+    @Mixin
+    public ArchiveOptions archive = new ArchiveOptions();
 
-    @Option(names = "--output", required = true, paramLabel = "DIR", description = "A new or empty directory.")
-    Path outputDirectory = Path.of("");
+    public FileCipher cipher = FileCipher.PLAINTEXT;
+
+    @Option(
+            names = "--output",
+            paramLabel = "DIR",
+            description = "A new or empty directory, or the archive to continue.")
+    public Path outputDirectory = Path.of("");
 
     @Option(names = "--table", paramLabel = "NAME", description = "A table to include. Default: all tables.")
     List<String> tableNames = new ArrayList<>();
@@ -93,8 +101,25 @@ public final class BackupCommand implements Runnable {
         }
         cipher = keyOptions.createCipher();
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+        if (commandLine.getParseResult().hasMatchedOption("--output") == archive.stopsRecording
+                || (archive.stopsRecording && archive.isContinuous)) {
+            throw new CommandLine.ParameterException(
+                    commandLine, "Expected either '--output=DIR' or '--stop-continuous' alone");
+        }
+        if (archive.isContinuous && (workerCount > 1 || name != null || !tableNames.isEmpty())) {
+            throw new CommandException(
+                    "--continuous archives all tables with one worker, so it cannot be combined with --table, --workers or --name");
+        }
         try (var client = new AdminClient(cluster.readFile())) {
-            commandLine.getOut().println(new Backup(this, client, commandLine.getErr()).runBackup());
+            if (archive.stopsRecording) {
+                commandLine.getOut().println(new Archiver(this, client, commandLine.getErr()).stopRecording());
+            } else if (archive.isContinuous) {
+                new Archiver(this, client, commandLine.getErr()).runArchiver();
+            } else {
+                commandLine
+                        .getOut()
+                        .println(new Backup(this, outputDirectory, client, commandLine.getErr()).runBackup());
+            }
         }
     }
 }

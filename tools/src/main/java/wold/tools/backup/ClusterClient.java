@@ -19,8 +19,8 @@ import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.CommandException;
 
 /** Repeats idempotent operations across a cluster's nodes until one gives a final answer. Any thread may call it. */
-final class ClusterClient {
-    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+public final class ClusterClient {
+    static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration FAILED_NODE_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_BACKOFF_MILLIS = 1_000;
     private static final int MAX_CONCURRENT_REQUESTS = 256;
@@ -28,7 +28,7 @@ final class ClusterClient {
     private final AdminClient client;
     private final Map<ClusterFile.Node, Long> failureNanosByNode = new ConcurrentHashMap<>();
 
-    ClusterClient(AdminClient client) {
+    public ClusterClient(AdminClient client) {
         this.client = client;
     }
 
@@ -74,13 +74,18 @@ final class ClusterClient {
         }
     }
 
+    /** Returns a commit timestamp that no write from before this call exceeds, and that every later one does. */
+    public long fenceTimestamps() {
+        return callOperation("FenceTimestamps", Map.of()).path("Timestamp").asLong();
+    }
+
     /** Throws {@link CommandException} for an error response. */
-    JsonNode callOperation(String operation, Object request) {
+    public JsonNode callOperation(String operation, Object request) {
         return sendRequest(operation, request, getNodes()).requireSuccess().parseBody();
     }
 
     /** Like {@link #callOperation}, but returns nothing for an error of {@code errorType}. */
-    Optional<JsonNode> callUnlessError(String operation, Object request, String errorType) {
+    public Optional<JsonNode> callUnlessError(String operation, Object request, String errorType) {
         Response response = sendRequest(operation, request, getNodes());
         return response.getErrorType().equals(errorType)
                 ? Optional.empty()

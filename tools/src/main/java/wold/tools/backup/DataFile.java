@@ -10,6 +10,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import tools.jackson.databind.JsonNode;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 
@@ -19,7 +22,7 @@ import wold.tools.encryption.FileCipher;
  * @param md5Checksum of the compressed file, in Base64
  * @param etag the same in hexadecimal; DynamoDB's own has another form, and is not checked
  */
-record DataFile(long itemCount, String md5Checksum, String etag, String dataFileS3Key) {
+public record DataFile(long itemCount, String md5Checksum, String etag, String dataFileS3Key) {
     static DataFile createFrom(long itemCount, byte[] md5, String key) {
         return new DataFile(
                 itemCount,
@@ -48,6 +51,17 @@ record DataFile(long itemCount, String md5Checksum, String etag, String dataFile
             if (!cipher.keys().isEmpty()) {
                 input.transferTo(OutputStream.nullOutputStream());
             }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read data file " + resolvePath(exportDirectory), exception);
+        }
+    }
+
+    /** Verifies the file, and passes each of its JSON lines to {@code consumer}. */
+    public void readLines(Path exportDirectory, FileCipher cipher, Consumer<JsonNode> consumer) {
+        verifyChecksum(exportDirectory);
+        try (var input = new GZIPInputStream(cipher.openInput(resolvePath(exportDirectory)), 16 << 10);
+                var lines = JsonFiles.ITEM_MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(input)) {
+            lines.forEachRemaining(consumer);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read data file " + resolvePath(exportDirectory), exception);
         }

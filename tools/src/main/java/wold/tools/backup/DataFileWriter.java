@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import wold.tools.encryption.FileCipher;
 
 /** Writes one gzipped file with a line {@code {"Item":...}} for each item. The first item creates the file. */
-final class DataFileWriter implements AutoCloseable {
+public final class DataFileWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final byte[] LINE_START = "{\"Item\":".getBytes(StandardCharsets.UTF_8);
     private static final byte[] LINE_END = "}\n".getBytes(StandardCharsets.UTF_8);
@@ -34,24 +34,36 @@ final class DataFileWriter implements AutoCloseable {
 
     private record OpenFile(FileChannel channel, OutputStream output) {}
 
-    DataFileWriter(Path backupDirectory, String key, FileCipher cipher) {
+    public DataFileWriter(Path backupDirectory, String key, FileCipher cipher) {
         this.cipher = cipher;
         this.key = key;
         path = backupDirectory.resolve(key);
     }
 
-    void writeItem(ByteBuffer json) throws IOException {
+    public void writeItem(ByteBuffer json) throws IOException {
+        OutputStream output = startLine();
+        output.write(LINE_START);
+        output.write(json.array(), json.arrayOffset() + json.position(), json.remaining());
+        output.write(LINE_END);
+    }
+
+    /** Writes a line of another form. */
+    public void writeLine(byte[] json) throws IOException {
+        OutputStream output = startLine();
+        output.write(json);
+        output.write('\n');
+    }
+
+    private OutputStream startLine() throws IOException {
         if (file == null) {
             file = createFile();
         }
-        file.output().write(LINE_START);
-        file.output().write(json.array(), json.arrayOffset() + json.position(), json.remaining());
-        file.output().write(LINE_END);
         itemCount++;
+        return file.output();
     }
 
     /** Syncs the file, if there is one, and returns its line of the manifest. */
-    Optional<DataFile> finishFile() throws IOException {
+    public Optional<DataFile> finishFile() throws IOException {
         if (file == null) {
             return Optional.empty();
         }

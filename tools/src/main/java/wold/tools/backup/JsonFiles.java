@@ -21,13 +21,13 @@ import tools.jackson.databind.json.JsonMapper;
 import wold.tools.cluster.CommandException;
 
 /** Reads and durably writes the manifests of a backup. */
-final class JsonFiles {
-    static final JsonMapper MAPPER = JsonMapper.builder()
+public final class JsonFiles {
+    public static final JsonMapper MAPPER = JsonMapper.builder()
             .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
             .build();
 
     /** For items, whose attribute names are data: they can have any length, and must not fill a symbol table. */
-    static final JsonMapper ITEM_MAPPER = new JsonMapper(JsonFactory.builder()
+    public static final JsonMapper ITEM_MAPPER = new JsonMapper(JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNameLength(DataFileReader.MAX_ITEM_BYTES)
                     .maxStringLength(DataFileReader.MAX_ITEM_BYTES)
@@ -37,7 +37,7 @@ final class JsonFiles {
 
     private JsonFiles() {}
 
-    static <T> T readValue(Path file, Class<T> type) {
+    public static <T> T readValue(Path file, Class<T> type) {
         List<T> values = readLines(file, type);
         if (values.size() != 1) {
             throw new CommandException("cannot read " + file + ": expected one JSON object, got " + values.size());
@@ -55,7 +55,7 @@ final class JsonFiles {
         }
     }
 
-    static byte[] encodeLines(List<?> values) {
+    public static byte[] encodeLines(List<?> values) {
         return values.stream()
                 .map(value -> MAPPER.writeValueAsString(value) + "\n")
                 .collect(Collectors.joining())
@@ -63,7 +63,7 @@ final class JsonFiles {
     }
 
     /** Replaces {@code file} atomically, and syncs it and its directory. */
-    static void writeFile(Path file, byte[] content) {
+    public static void writeFile(Path file, byte[] content) {
         try {
             // A temporary file is created with mode 600.
             Path temporaryFile = Files.createTempFile(file.resolveSibling("."), ".", ".tmp");
@@ -76,7 +76,7 @@ final class JsonFiles {
     }
 
     /** Syncs a file or a directory. */
-    static void syncPath(Path path) {
+    public static void syncPath(Path path) {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         } catch (IOException exception) {

@@ -51,9 +51,16 @@ final class Restore {
             return finishRestore(targets);
         }
         for (Target target : targets) {
-            if (target.state().fetchTarget().isPresent()) {
-                throw target.state().createExistsError(target.name());
-            }
+            target.state().fetchTarget().ifPresent(live -> {
+                if (!options.replacesTables && !options.stagesOnly) {
+                    throw target.state().createExistsError(target.name());
+                }
+                if (live.deletionProtected() && !options.stagesOnly) {
+                    throw new CommandException(
+                            "table " + live.name() + " has deletion protection; turn that off before --replace");
+                }
+                target.state().setReplacedTable(live);
+            });
         }
         List<FileTask> tasks = targets.stream()
                 .flatMap(target -> IntStream.range(0, target.export().files().size())
@@ -68,9 +75,24 @@ final class Restore {
         // committed.
         var _ = cluster.callOperation("FenceShards", Map.of());
         String rate = loadFiles(tasks, throttle);
+        if (options.stagesOnly) {
+            var _ = verifyItemCounts(targets, throttle);
+            return "Loaded %s into %s. Repeat the command without --stage-only to publish them."
+                    .formatted(
+                            rate,
+                            targets.stream()
+                                    .map(target ->
+                                            target.state().getStagingTable().name())
+                                    .collect(Collectors.joining(", ")));
+        }
         // A resent request cannot apply to a table under a name that its items never had.
+        // This cluster's ledger lacks the writes that a restored table had under another name elsewhere.
         boolean needsWait = !options.skipsTokenWait
-                && targets.stream().anyMatch(target -> target.export().schema().mayHaveHadName(target.name()));
+                && targets.stream()
+                        .anyMatch(target ->
+                                target.name().equals(target.export().schema().name())
+                                        ? !target.export().isInHistoryOf(cluster)
+                                        : target.export().schema().mayHaveHadName(target.name()));
         if (needsWait) {
             waitForTokenExpiry(startNanos);
         }
@@ -102,8 +124,7 @@ final class Restore {
      * After a rollback of all disks, writes that the backup lacks have lower epochs too.
      */
     private int fetchVerifiedEpoch(TableExport export) {
-        String token = export.snapshotToken();
-        return token != null && SnapshotLease.isReleased(cluster, token) ? export.epoch() : 0;
+        return export.isInHistoryOf(cluster) ? export.epoch() : 0;
     }
 
     private void publishTables(List<Target> targets) {
@@ -116,7 +137,11 @@ final class Restore {
         var publications = targets.stream()
                 .map(target -> target.export()
                         .schema()
-                        .createPublication(target.state().getStagingTable(), target.name(), epoch))
+                        .createPublication(
+                                target.state().getStagingTable(),
+                                target.name(),
+                                epoch,
+                                target.state().getReplacedTableId()))
                 .toList();
         AdminClient.Response response =
                 cluster.sendRequest("PublishTables", Map.of("Tables", publications), cluster.getNodes());
@@ -124,7 +149,7 @@ final class Restore {
         // An earlier copy of the request, or a concurrent run, may have published them.
         if (!response.isSuccess() && !fetchPublicationId(targets).equals(publicationId)) {
             for (Target target : targets) {
-                if (target.state().fetchTarget().isPresent()) {
+                if (target.state().hasOtherTarget()) {
                     throw new CommandException(
                             "table %s was created during the restore, and is unchanged; delete it and repeat the command, or give up by deleting the tables whose names start with %s"
                                     .formatted(target.name(), RestoreTables.getStateName(target.name())));

@@ -1,13 +1,20 @@
 package wold.tools.backup;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,13 +24,16 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
+import wold.tools.archive.ArchiveCut;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 import wold.tools.encryption.FileKeyOptions;
 
-@Command(name = "restore", description = "Create tables from a backup or a DynamoDB export. Run it again to resume.")
+@Command(
+        name = "restore",
+        description = "Create tables from a backup, an archive or a DynamoDB export. Run it again to resume.")
 public final class RestoreCommand implements Runnable {
     private static final Pattern KEY_PATTERN = Pattern.compile("(.+):([SNB])", Pattern.CASE_INSENSITIVE);
 
@@ -35,7 +45,11 @@ public final class RestoreCommand implements Runnable {
 
     FileCipher cipher = FileCipher.PLAINTEXT;
 
-    @Option(names = "--input", required = true, paramLabel = "DIR", description = "The backup or the export.")
+    @Option(
+            names = "--input",
+            required = true,
+            paramLabel = "DIR",
+            description = "The backup, the archive or the export.")
     Path inputDirectory = Path.of("");
 
     @Option(names = "--table", paramLabel = "NAME[:NEW_NAME]", description = "A table to restore. Default: all tables.")
@@ -61,8 +75,32 @@ public final class RestoreCommand implements Runnable {
     @Option(
             names = "--skip-token-wait",
             description =
-                    "Do not wait until the backup's tokens are too old to be resent. Safe if the backup is over 22 minutes old, in the cluster that was backed up, or in a cluster that its clients do not call. Can be ignored for 22 minutes after an upgrade, or after 1,024 table deletions.")
+                    "Do not wait until the backup's tokens are too old to be resent. Safe if the backup is over 22 minutes old, in the cluster that was backed up, or in a cluster that its clients do not call.")
     boolean skipsTokenWait;
+
+    @Option(
+            names = "--to-time",
+            paramLabel = "TIME",
+            description = "For an archive: a time such as 2027-01-09T10:00:00Z, or latest.")
+    @Nullable
+    String toTime;
+
+    @Option(
+            names = "--work-directory",
+            paramLabel = "DIR",
+            description = "With --to-time: where to merge the base and the changes. Default: the temporary directory.")
+    Path workDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(
+            names = "--replace",
+            description = "Swap the restored tables for the live ones in one step. Those become deleted tables.")
+    boolean replacesTables;
+
+    @Option(
+            names = "--stage-only",
+            description =
+                    "Load the staging tables for inspection, and stop. Repeat the command without it to publish them.")
+    boolean stagesOnly;
 
     @Spec
     @Nullable
@@ -80,8 +118,55 @@ public final class RestoreCommand implements Runnable {
                 .filter(Objects::nonNull)
                 .map(RestoreCommand::parseKey)
                 .toList();
-        List<TableExport> exports = TableExport.readExports(inputDirectory, keys);
+        if (toTime != null && !keys.isEmpty()) {
+            throw new CommandException(
+                    "--partition-key is only for a DynamoDB export, and cannot be combined with --to-time");
+        }
         cipher = keyOptions.createCipher();
+        try {
+            if (toTime == null) {
+                ArchiveCut.requireNoArchive(inputDirectory);
+                restoreExports(TableExport.readExports(inputDirectory, keys));
+            } else {
+                restoreCut(new ArchiveCut(inputDirectory, parseTime(toTime), cipher));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot restore from " + inputDirectory, exception);
+        }
+    }
+
+    private void restoreCut(ArchiveCut cut) throws IOException {
+        Path directory = Files.createTempDirectory(workDirectory, "wold-restore-");
+        Objects.requireNonNull(spec)
+                .commandLine()
+                .getErr()
+                .printf("Merging the base and the changes through %s in %s.%n", cut.getTime(), directory)
+                .flush();
+        try {
+            restoreExports(cut.writeExports(
+                    tableMappings.stream()
+                            .map(mapping -> mapping.split(":", 2)[0])
+                            .collect(Collectors.toSet()),
+                    directory));
+        } finally {
+            IoUtil.delete(directory.toFile(), true);
+        }
+    }
+
+    /** Returns null for the latest time. */
+    private static @Nullable Instant parseTime(String text) {
+        try {
+            return text.equals("latest")
+                    ? null
+                    : Instant.ofEpochMilli(Instant.parse(text).toEpochMilli());
+        } catch (DateTimeParseException | ArithmeticException _) {
+            throw new CommandException(
+                    "--to-time must be latest, or a time with its offset such as 2027-01-09T10:00:00Z, got \"" + text
+                            + "\"");
+        }
+    }
+
+    private void restoreExports(List<TableExport> exports) {
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
         try (var client = new AdminClient(cluster.readFile())) {
             commandLine

@@ -1,5 +1,6 @@
 package wold.tools.backup;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,7 @@ final class RestoreState {
     private final String targetName;
     private final StateTable stateTable;
     private @Nullable TableSchema staging;
+    private @Nullable String replacedTableId;
 
     RestoreState(ClusterClient cluster, TableExport export, String targetName) {
         this.cluster = cluster;
@@ -39,8 +41,35 @@ final class RestoreState {
         stateTable.getValue(SOURCE_KEY).ifPresent(this::requireFingerprint);
     }
 
+    /** Waits while the cluster completes a replacement, whose reply may have been lost. */
     Optional<TableSchema> fetchTarget() {
+        long startNanos = System.nanoTime();
+        while (cluster.callUnlessError("DescribeTable", Map.of("TableName", targetName), "ResourceNotFoundException")
+                .filter(response -> response.at("/Table/TableStatus").asString().equals("CREATING"))
+                .isPresent()) {
+            if (System.nanoTime() - startNanos > ClusterClient.RETRY_TIMEOUT.toNanos()) {
+                throw new CommandException("table " + targetName
+                        + " is still being created or replaced; repeat the command once it is active");
+            }
+            Throttle.sleepFor(Duration.ofMillis(200));
+        }
         return TableSchema.fetchSchema(cluster, targetName);
+    }
+
+    void setReplacedTable(TableSchema live) {
+        replacedTableId = live.tableId();
+    }
+
+    @Nullable
+    String getReplacedTableId() {
+        return replacedTableId;
+    }
+
+    /** Returns whether the target's name denotes a table that this restore must not replace. */
+    boolean hasOtherTarget() {
+        return fetchTarget()
+                .filter(table -> !Objects.equals(table.tableId(), replacedTableId))
+                .isPresent();
     }
 
     void createTables() {
@@ -54,7 +83,7 @@ final class RestoreState {
             staging = fetchStagingTable(reference).orElse(null);
         }
         // Another run may have completed the restore since this one started.
-        if (fetchTarget().isPresent()) {
+        if (hasOtherTarget()) {
             deleteState(TableSchema.listTableNames(cluster));
             throw createExistsError(targetName);
         }
@@ -98,7 +127,7 @@ final class RestoreState {
     }
 
     CommandException createExistsError(String tableName) {
-        return new CommandException("table %s already exists; delete it, or pass --table %s:NEW_NAME"
+        return new CommandException("table %s already exists; delete it, or pass --table %s:NEW_NAME or --replace"
                 .formatted(tableName, export.schema().name()));
     }
 

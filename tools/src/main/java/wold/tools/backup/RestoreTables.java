@@ -12,7 +12,7 @@ import wold.item.TableDefinition.KeyAttribute;
 import wold.tools.cluster.CommandException;
 
 /** The names and keys of the two tables that exist during the restore of a table: the state table and the staging table. */
-final class RestoreTables {
+public final class RestoreTables {
     /** Distinguishes a state table from an application's table with the same suffix. */
     static final KeyAttribute STATE_KEY = new KeyAttribute("wold_restore_key", TableDefinition.KeyType.S);
 
@@ -39,7 +39,7 @@ final class RestoreTables {
                 && name.substring(0, name.length() - STAGING_SUFFIX_CHARS).equals(getStateName(targetName));
     }
 
-    static boolean isInternal(TableSchema table) {
+    public static boolean isInternal(TableSchema table) {
         return TableDefinition.isStagingName(table.name())
                 || (table.name().endsWith(SUFFIX) && table.keys().equals(List.of(STATE_KEY)));
     }

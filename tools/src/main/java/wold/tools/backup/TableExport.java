@@ -14,15 +14,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition.KeyAttribute;
+import wold.tools.archive.ArchiveCut;
 import wold.tools.cluster.CommandException;
 
-/** One table of a backup, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0. */
-record TableExport(
+/** One table of a backup or of an archive's {@code cut}, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0. */
+public record TableExport(
         TableSchema schema,
         Path directory,
         List<DataFile> files,
         int epoch,
-        @Nullable String snapshotToken) {
+        @Nullable String snapshotToken,
+        @Nullable ArchiveCut cut) {
     private static final int MAX_SEARCH_DEPTH = 8;
 
     /** Only an export that Wold wrote has the members with the prefix {@code wold}, since release 0.3.0. */
@@ -35,7 +37,7 @@ record TableExport(
             @JsonSetter(nulls = Nulls.SET) @Nullable String woldSnapshotToken) {}
 
     /** {@code keys} come from the command line: a DynamoDB export does not name its table's keys. */
-    static List<TableExport> readExports(Path inputDirectory, List<KeyAttribute> keys) {
+    public static List<TableExport> readExports(Path inputDirectory, List<KeyAttribute> keys) {
         var backup = new BackupDirectory(inputDirectory);
         if (Files.exists(backup.getManifestFile())) {
             if (!keys.isEmpty()) {
@@ -53,7 +55,16 @@ record TableExport(
     /** Returns a checksum of the keys and the files, by which a restore recognizes its own earlier run. */
     String computeFingerprint() {
         return HexFormat.of()
-                .formatHex(DataFile.createMd5().digest(JsonFiles.encodeLines(List.of(schema.keys(), files))));
+                .formatHex(DataFile.createMd5()
+                        .digest(JsonFiles.encodeLines(List.of(
+                                schema.keys(), cut == null ? files : cut.formatId() + " " + schema.tableId()))));
+    }
+
+    /** Returns whether {@code cluster} has made the writes that this export contains, so that it has their outcomes. */
+    boolean isInHistoryOf(ClusterClient cluster) {
+        return cut != null
+                ? cut.isInHistoryOf(cluster)
+                : snapshotToken != null && SnapshotLease.isReleased(cluster, snapshotToken);
     }
 
     private static List<TableExport> readBackup(BackupDirectory backup) {
@@ -71,7 +82,8 @@ record TableExport(
                         backup.getExportDirectory(table.schema().name()),
                         table.files(),
                         manifest.epoch(),
-                        manifest.snapshotToken()))
+                        manifest.snapshotToken(),
+                        null))
                 .toList();
     }
 
@@ -121,6 +133,7 @@ record TableExport(
                 summaryFile.resolveSibling(".").normalize(),
                 files,
                 Objects.requireNonNullElse(summary.woldEpoch(), 0),
-                summary.woldSnapshotToken());
+                summary.woldSnapshotToken(),
+                null);
     }
 }

@@ -28,7 +28,7 @@ import wold.item.TableDefinition.KeyAttribute;
  * @param settingsVersion the number of changes of the settings; absent in a backup of release 0.2.0
  * @param options further members of CreateTable; absent in a backup of a release before 0.4.0
  */
-record TableSchema(
+public record TableSchema(
         String name,
         List<KeyAttribute> keys,
         String creationTime,
@@ -57,7 +57,7 @@ record TableSchema(
     }
 
     /** Returns nothing if the table is absent or being deleted. */
-    static Optional<TableSchema> fetchSchema(ClusterClient cluster, String name) {
+    public static Optional<TableSchema> fetchSchema(ClusterClient cluster, String name) {
         Map<String, String> request = Map.of("TableName", name);
         return cluster.callUnlessError("DescribeTable", request, NOT_FOUND)
                 .map(response -> response.path("Table"))
@@ -148,7 +148,8 @@ record TableSchema(
     }
 
     /** Returns the element of a PublishTables request that gives a staging table these settings. {@code epoch} is that of the backup. */
-    Map<String, Object> createPublication(TableSchema staging, String targetName, int epoch) {
+    Map<String, Object> createPublication(
+            TableSchema staging, String targetName, int epoch, @Nullable String replacedTableId) {
         Map<String, Object> publication = new HashMap<>(Map.of(
                 "StagingTableName",
                 staging.name(),
@@ -158,6 +159,9 @@ record TableSchema(
                 targetName,
                 "DeletionProtectionEnabled",
                 deletionProtected));
+        if (replacedTableId != null) {
+            publication.put("ReplacedTableId", replacedTableId);
+        }
         if (conflictMode != null) {
             publication.put("ConflictMode", conflictMode);
         }

@@ -50,11 +50,14 @@ public final class GetRecordsRequest implements Runnable {
                 .filter(found -> found.creationMillis() == iterator.creationMillis())
                 .orElseThrow(GetShardIteratorRequest::createMissingStreamError);
         // Any key can present an iterator, so its table is checked like a named one.
-        call.getContext().tables().resolveName(stream.table().name());
+        StreamNames.authorizeTable(call, stream.table().name());
         TableDefinition liveTable =
                 call.getContext().catalog().getTable(stream.table().name());
         // A stream outlives its table, and with it the setting of the access log.
-        if (liveTable == null || liveTable.id() != stream.table().id()) {
+        if (stream.hasAllTables()
+                ? call.getContext().catalog().getTables().stream()
+                        .anyMatch(table -> table.options().logsAccess())
+                : liveTable == null || liveTable.id() != stream.table().id()) {
             call.getAccessRecord().enableLogging();
         }
     }
@@ -76,7 +79,7 @@ public final class GetRecordsRequest implements Runnable {
         var writer = new RecordWriter(
                 json, stream, iterator.shard(), call.getContext().tables().getRegion());
         json.writeArrayPropertyStart("Records");
-        page.records().forEach(writer::writeRecord);
+        page.records().forEach(stream.hasAllTables() ? writer::writeArchiveRecord : writer::writeRecord);
         json.writeEndArray()
                 .writeStringProperty("ResolvedTimestamp", Long.toString(page.resolvedTimestamp()))
                 .writeBooleanProperty("HasMoreRecords", page.hasMore());

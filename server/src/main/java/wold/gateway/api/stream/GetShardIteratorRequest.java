@@ -147,10 +147,8 @@ public final class GetShardIteratorRequest implements Runnable {
             case AT_TIMESTAMP -> new StreamCursor(RecordPosition.START, true, getWallMillis());
             case AT_COMMIT_TIMESTAMP -> {
                 String digits = Parameters.require(commitTimestamp, "CommitTimestamp");
-                if (!digits.matches("[0-8]?[0-9]{1,18}")) {
-                    throw ValidationException.createForParameter("Invalid CommitTimestamp: " + digits);
-                }
-                yield new StreamCursor(new RecordPosition(Long.parseLong(digits), 0));
+
+                yield new StreamCursor(new RecordPosition(StreamNames.parseTimestamp("CommitTimestamp", digits), 0));
             }
         };
     }

@@ -41,9 +41,10 @@ public final class ListStreamsRequest implements Runnable {
     public void run() {
         call.refreshCatalog(() -> {
             List<StreamDefinition> streams = call.getContext().catalog().getStreams().entries().reversed().stream()
-                    .filter(stream -> call.getAccessKey()
-                            .rights()
-                            .coversTable(stream.table().name()))
+                    .filter(stream -> !stream.hasAllTables()
+                            && call.getAccessKey()
+                                    .rights()
+                                    .coversTable(stream.table().name()))
                     .toList();
             if (isStart != null && streams.stream().noneMatch(isStart)) {
                 call.sendResponse(ApiError.RESOURCE_NOT_FOUND.toResponse(

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.json.Json;
 import wold.item.Items;
+import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
@@ -50,10 +51,7 @@ final class RecordWriter {
         Json.writeItemMember(json, "NewImage", record.newImage());
         json.writeEndObject()
                 .writeObjectPropertyStart("transaction")
-                .writeStringProperty(
-                        "Id",
-                        origin.id().shard() + "-" + origin.id().term() + "-"
-                                + origin.id().index())
+                .writeStringProperty("Id", formatId(origin))
                 .writeStringProperty("CommitTimestamp", Long.toString(origin.commitTimestamp()))
                 .writeNumberProperty("RecordCount", origin.recordCount())
                 .writeEndObject();
@@ -64,6 +62,31 @@ final class RecordWriter {
                     .writeEndObject();
         }
         json.writeEndObject();
+    }
+
+    /** The map may no longer have the record's table, so the key of a deleted item stays encoded. */
+    void writeArchiveRecord(ChangeRecord record) {
+        json.writeStartObject()
+                .writeObjectPropertyStart("transaction")
+                .writeStringProperty("Id", formatId(record.origin()))
+                .writeStringProperty(
+                        "CommitTimestamp", Long.toString(record.origin().commitTimestamp()))
+                .writeEndObject()
+                .writeObjectPropertyStart("dynamodb")
+                .writeStringProperty("SequenceNumber", StreamNames.formatSequenceNumber(record.position()))
+                .writeEndObject()
+                .writeNumberProperty("TableNumber", KeyLayout.getTableId(record.key()))
+                .writeNumberProperty("Millis", record.origin().wallMillis());
+        Json.writeItemMember(json, "Item", record.newImage());
+        if (record.newImage() == null) {
+            json.writeBinaryProperty("DeletedKey", record.key());
+        }
+        json.writeEndObject();
+    }
+
+    private static String formatId(ChangeRecord.Origin origin) {
+        return origin.id().shard() + "-" + origin.id().term() + "-"
+                + origin.id().index();
     }
 
     private static int getSize(byte @Nullable [] item) {

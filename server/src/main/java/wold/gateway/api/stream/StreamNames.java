@@ -43,10 +43,30 @@ public final class StreamNames {
         if (!arn.startsWith("arn:") || separatorIndex < 0) {
             throw new ValidationException("Invalid StreamArn: " + arn);
         }
-        String tableName = call.getContext().tables().resolveName(arn.substring(0, separatorIndex));
+        String tableArn = arn.substring(0, separatorIndex);
+        String allTables = StreamDefinition.ALL_TABLES.name();
+        String tableName = authorizeTable(
+                call, tableArn.equals(call.getContext().tables().formatArn(allTables)) ? allTables : tableArn);
         String label = arn.substring(separatorIndex + STREAM_SEPARATOR.length());
         return stream ->
                 stream.table().name().equals(tableName) && formatLabel(stream).equals(label);
+    }
+
+    /** Checks that the call's key may read the stream of a table, and returns the table's name. */
+    static String authorizeTable(Call call, String nameOrArn) {
+        if (!nameOrArn.equals(StreamDefinition.ALL_TABLES.name())) {
+            return call.getContext().tables().resolveName(nameOrArn);
+        }
+        ArchiveRequests.authorizeAccess(call);
+        call.getAccessRecord().addTable(nameOrArn);
+        return nameOrArn;
+    }
+
+    static long parseTimestamp(String memberName, String digits) {
+        if (!digits.matches("[0-8]?[0-9]{1,18}")) {
+            throw ValidationException.createForParameter("Invalid " + memberName + ": " + digits);
+        }
+        return Long.parseLong(digits);
     }
 
     static String formatShardId(StreamDefinition stream, int shard) {

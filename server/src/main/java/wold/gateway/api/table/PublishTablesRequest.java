@@ -55,6 +55,7 @@ public final class PublishTablesRequest implements Runnable {
         ConflictMode conflictMode = ConflictMode.EXCLUSIVE;
         UUID stagingTableId = null;
         UUID sourceTableId = null;
+        UUID replacedTableId = null;
         Integer epoch = null;
 
         for (String name; (name = json.nextMember()) != null; ) {
@@ -66,6 +67,7 @@ public final class PublishTablesRequest implements Runnable {
                 case "ConflictMode" -> conflictMode = json.readEnum(ConflictMode.values());
                 case "StagingTableId" -> stagingTableId = TableTarget.parseTableId(name, json.readString());
                 case "SourceTableId" -> sourceTableId = TableTarget.parseTableId(name, json.readString());
+                case "ReplacedTableId" -> replacedTableId = TableTarget.parseTableId(name, json.readString());
                 case "SkipResendCheck" -> json.readBoolean();
                 case "Epoch" -> epoch = json.readInt(0, Integer.MAX_VALUE);
                 default -> throw json.createUnsupportedError();
@@ -87,7 +89,8 @@ public final class PublishTablesRequest implements Runnable {
                 timeToLiveAttribute,
                 conflictMode,
                 sourceTableId,
-                sourceTableId == null ? 0 : Parameters.require(epoch, "Epoch"));
+                sourceTableId == null ? 0 : Parameters.require(epoch, "Epoch"),
+                replacedTableId);
     }
 
     @Override

@@ -213,7 +213,7 @@ public final class TableRequests {
                             switch (table.state()) {
                                 case ACTIVE -> "ACTIVE";
                                 case DELETING, PURGING -> "DELETING";
-                                case CREATING, UNDELETING -> "CREATING";
+                                case CREATING, UNDELETING, REPLACING -> "CREATING";
                             })
                     .writeNumberProperty("CreationDateTime", creationSeconds)
                     .writeStringProperty("TableId", table.computeUuid().toString())

@@ -13,7 +13,7 @@ import wold.item.TableDefinition;
  *
  * @param tableId the {@link TableDefinition#computeUuid} that the table must have, or null for any
  */
-record TableTarget(String name, @Nullable UUID tableId) {
+public record TableTarget(String name, @Nullable UUID tableId) {
     /** Reads the rest of a request. {@code readOtherMember} gets the name of each member but TableName and TableId. */
     static TableTarget readRequest(Call call, Consumer<String> readOtherMember) {
         JsonReader json = call.getJson();
@@ -36,7 +36,7 @@ record TableTarget(String name, @Nullable UUID tableId) {
         });
     }
 
-    static UUID parseTableId(String memberName, String text) {
+    public static UUID parseTableId(String memberName, String text) {
         if (!text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")) {
             throw Violations.createError(memberName, text, "be the TableId of a table description");
         }

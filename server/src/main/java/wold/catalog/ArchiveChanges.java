@@ -1,0 +1,89 @@
+package wold.catalog;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import wold.item.StreamDefinition;
+import wold.item.StreamView;
+import wold.metadata.ArchiveStatus;
+import wold.metadata.ClusterMap;
+import wold.metadata.MapChange.Outcome;
+import wold.metadata.MapCommand;
+import wold.metadata.MapStatus;
+import wold.metadata.Streams;
+
+/** The rules for the stream of all tables, from which a continuous backup reads, as functions of the map. */
+public final class ArchiveChanges {
+    private ArchiveChanges() {}
+
+    public static Outcome updateArchive(ClusterMap map, MapCommand.UpdateArchive command, long wallMillis) {
+        ArchiveStatus status = command.status();
+        ArchiveStatus current = map.streams().archive();
+        if (!current.equals(ArchiveStatus.NONE)
+                && command.action() == MapCommand.ArchiveAction.START
+                && !current.archiveId().equals(status.archiveId())) {
+            return new Outcome(map, MapStatus.ALREADY_EXISTS);
+        }
+        return switch (command.action()) {
+            case START -> {
+                ClusterMap changed = StreamChanges.addStream(
+                        stopArchive(map), StreamDefinition.ALL_TABLES, StreamView.NEW_IMAGE, wallMillis);
+                yield Outcome.acceptIfSmallerThan(
+                        CatalogChanges.MAX_MAP_BYTES,
+                        map,
+                        replaceStatus(
+                                changed,
+                                new ArchiveStatus(
+                                        status.archiveId(),
+                                        map.nextTableId(),
+                                        status.timestamp(),
+                                        0,
+                                        status.retentionDays(),
+                                        List.of())));
+            }
+            case REPORT ->
+                current.archiveId().equals(status.archiveId()) && current.streamId() == status.streamId()
+                        ? Outcome.accept(
+                                status.timestamp() < current.timestamp()
+                                        ? map
+                                        : replaceStatus(map, selectCurrentTables(map, status)))
+                        : new Outcome(map, MapStatus.NOT_FOUND);
+            case STOP -> Outcome.accept(current.streamId() == status.streamId() ? stopArchive(map) : map);
+        };
+    }
+
+    /** Stops an archive whose next records have expired. */
+    static ClusterMap stopAbandonedArchive(ClusterMap map, long nowTimestamp) {
+        return map.streams().archive().timestamp() < map.streams().computeExpiryTimestamp(nowTimestamp)
+                ? stopArchive(map)
+                : map;
+    }
+
+    /** Bounds the size of the status by the number of tables. */
+    private static ArchiveStatus selectCurrentTables(ClusterMap map, ArchiveStatus status) {
+        Set<Long> remainingIds = map.tables().values().stream()
+                .map(table -> table.computeUuid().getMostSignificantBits())
+                .collect(Collectors.toCollection(HashSet::new));
+        return new ArchiveStatus(
+                status.archiveId(),
+                status.streamId(),
+                status.timestamp(),
+                status.latestMillis(),
+                status.retentionDays(),
+                status.windows().stream()
+                        .filter(window -> remainingIds.remove(window.tableUuidHigh()))
+                        .toList());
+    }
+
+    private static ClusterMap stopArchive(ClusterMap map) {
+        return map.streams().archive().equals(ArchiveStatus.NONE)
+                ? map
+                : replaceStatus(StreamChanges.markDisabling(map, StreamDefinition.ALL_TABLES), ArchiveStatus.NONE);
+    }
+
+    private static ClusterMap replaceStatus(ClusterMap map, ArchiveStatus status) {
+        Streams streams = map.streams();
+        return map.withStreams(new Streams(streams.retentionSeconds(), streams.entries(), status));
+    }
+}

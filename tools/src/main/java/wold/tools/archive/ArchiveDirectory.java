@@ -1,0 +1,111 @@
+package wold.tools.archive;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import wold.tools.backup.JsonFiles;
+import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
+
+/** The layout of an archive: {@code archive.json}, and numbered periods. */
+record ArchiveDirectory(Path path) {
+    private static final int VERSION = 1;
+    private static final String LOCK_NAME = "lock";
+
+    /** The content of {@code archive.json}. */
+    record Manifest(int version, String archiveId, boolean encrypted) {}
+
+    boolean hasManifest() {
+        return Files.exists(getManifestFile());
+    }
+
+    Manifest readManifest() {
+        if (!hasManifest()) {
+            throw new CommandException(
+                    path + " has no archive.json; expected the output directory of `backup --continuous`");
+        }
+        int version = JsonFiles.readValue(getManifestFile(), JsonNode.class)
+                .path("version")
+                .asInt(0);
+        if (version != VERSION) {
+            throw new CommandException("%s has version=%d, expected %d".formatted(getManifestFile(), version, VERSION));
+        }
+        return JsonFiles.readValue(getManifestFile(), Manifest.class);
+    }
+
+    /** Creates the archive unless it exists, and excludes other writers until the result is closed. */
+    FileChannel openForWriting(boolean isEncrypted) throws IOException {
+        createPrivateDirectory(path);
+        if (!hasManifest()
+                && listNames().stream().anyMatch(name -> !name.equals(LOCK_NAME) && !name.endsWith(".tmp"))) {
+            throw new CommandException("output directory " + path + " is neither empty nor an archive");
+        }
+        FileChannel lock =
+                FileChannel.open(path.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (lock.tryLock() == null) {
+            lock.close();
+            throw new CommandException("another `backup --continuous` is writing to " + path);
+        }
+        if (!hasManifest()) {
+            JsonFiles.writeFile(
+                    getManifestFile(),
+                    JsonFiles.encodeLines(
+                            List.of(new Manifest(VERSION, UUID.randomUUID().toString(), isEncrypted))));
+            JsonFiles.syncPath(path.resolve(".."));
+        }
+        return lock;
+    }
+
+    void requireMatchingCipher(FileCipher cipher) {
+        boolean isEncrypted = readManifest().encrypted();
+        if (isEncrypted == cipher.keys().isEmpty()) {
+            throw new CommandException("the archive " + path
+                    + (isEncrypted
+                            ? " is encrypted; pass --key-file or --key-command"
+                            : " is not encrypted; if that is expected, omit the key"));
+        }
+    }
+
+    /** Returns the periods, oldest first. */
+    List<Period> listPeriods() throws IOException {
+        return listNames().stream()
+                .filter(name -> name.matches("[0-9]{8}"))
+                .sorted()
+                .map(name -> new Period(path.resolve(name)))
+                .filter(Period::hasIndex)
+                .toList();
+    }
+
+    Period createPeriod(Period.Header header, Checkpoint first) throws IOException {
+        List<Period> periods = listPeriods();
+        int lastNumber = periods.isEmpty()
+                ? 0
+                : Integer.parseInt(periods.getLast().path().toFile().getName());
+        var period = new Period(path.resolve(String.format(Locale.ROOT, "%08d", lastNumber + 1)));
+        period.createFiles(header, first);
+        return period;
+    }
+
+    static void createPrivateDirectory(Path directory) throws IOException {
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    private List<String> listNames() throws IOException {
+        try (Stream<Path> entries = Files.list(path)) {
+            return entries.map(entry -> entry.toFile().getName()).toList();
+        }
+    }
+
+    private Path getManifestFile() {
+        return path.resolve("archive.json");
+    }
+}

@@ -1,0 +1,104 @@
+package wold.tools.archive;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The times that an archive can restore: for each period, from the end of a base that it has or continues, to its last checkpoint. */
+record Coverage(List<Span> spans) {
+    /** The changes of {@code periods} apply to the base of the first one. The last one has the times. */
+    record Span(List<Period> periods, long startTimestamp, long startMillis, long endTimestamp, long endMillis) {
+        boolean containsTime(long wallMillis) {
+            return startMillis <= wallMillis && wallMillis <= endMillis;
+        }
+    }
+
+    /** A period with its own base has two spans if it continues another: the older base serves until its own ends. */
+    static Coverage readCoverage(ArchiveDirectory archive) throws IOException {
+        List<Span> spans = new ArrayList<>();
+        List<Period> chain = new ArrayList<>();
+        String previousEnd = "";
+        for (Period period : archive.listPeriods()) {
+            List<Checkpoint> checkpoints = period.readCheckpoints();
+            if (!previousEnd.equals(period.formatPosition(checkpoints.getFirst()))) {
+                chain.clear();
+            }
+            if (!chain.isEmpty()) {
+                chain.add(period);
+                createSpan(chain, checkpoints).ifPresent(spans::add);
+            }
+            if (period.readBaseEnd().isPresent()) {
+                chain = new ArrayList<>(List.of(period));
+                createSpan(chain, checkpoints).ifPresent(spans::add);
+            }
+            previousEnd = period.formatPosition(checkpoints.getLast());
+        }
+        return new Coverage(spans);
+    }
+
+    /** Returns the span with the newest base that contains {@code wallMillis}. */
+    Optional<Span> findSpan(long wallMillis) {
+        return spans.reversed().stream()
+                .filter(span -> span.containsTime(wallMillis))
+                .findFirst();
+    }
+
+    /** Merges the spans that have no gap between them. */
+    List<Span> listWindows() {
+        List<Span> windows = new ArrayList<>();
+        for (Span span : spans) {
+            Span first = !windows.isEmpty()
+                            && span.periods.contains(windows.getLast().periods.getLast())
+                    ? windows.removeLast()
+                    : span;
+            windows.add(
+                    new Span(span.periods, first.startTimestamp, first.startMillis, span.endTimestamp, span.endMillis));
+        }
+        return windows;
+    }
+
+    String describeWindows() {
+        return spans.isEmpty()
+                ? "no time yet"
+                : listWindows().stream()
+                        .map(window -> Instant.ofEpochMilli(window.startMillis) + " to "
+                                + Instant.ofEpochMilli(window.endMillis))
+                        .collect(Collectors.joining(", and "));
+    }
+
+    /** Returns the newest base that leaves {@code retention} restorable. Timestamps measure that, so no step of a wall clock shortens it. */
+    Optional<Period> findOldestRequiredPeriod(Duration retention) {
+        long laterMicros = 0;
+        Span later = null;
+        for (Span span : spans.reversed()) {
+            boolean overlapsLater = later != null && later.periods.contains(span.periods.getLast());
+            laterMicros +=
+                    (later != null && overlapsLater ? later.startTimestamp : span.endTimestamp) - span.startTimestamp;
+            if (laterMicros / 1_000 >= retention.toMillis()) {
+                return Optional.of(span.periods.getFirst());
+            }
+            later = span;
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<Span> createSpan(List<Period> chain, List<Checkpoint> checkpoints) {
+        Period.BaseEnd base = chain.getFirst().readBaseEnd().orElseThrow();
+        Checkpoint first = checkpoints.getFirst();
+        Checkpoint last = checkpoints.getLast();
+        return base.timestamp() > last.timestamp()
+                ? Optional.empty()
+                : Optional.of(new Span(
+                        List.copyOf(chain),
+                        Math.max(base.timestamp(), first.timestamp()),
+                        base.timestamp() > first.timestamp()
+                                ? Math.min(base.wallMillis(), last.wallMillis())
+                                : first.wallMillis(),
+                        last.timestamp(),
+                        last.wallMillis()));
+    }
+}

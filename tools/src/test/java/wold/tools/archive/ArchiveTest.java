@@ -1,0 +1,193 @@
+package wold.tools.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wold.item.TableDefinition;
+import wold.tools.backup.DataFile;
+import wold.tools.backup.JsonFiles;
+import wold.tools.backup.TableSchema;
+import wold.tools.encryption.FileCipher;
+
+class ArchiveTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void replacesAPartialLineAndDetectsAMissingOne() throws IOException {
+        Period period = createPeriod("a", 0, -1, 10);
+        Path index = period.path().resolve("index");
+        Files.writeString(index, "12ab {\"timest", StandardOpenOption.APPEND);
+        assertThat(period.readCheckpoints()).hasSize(2);
+        period.appendCheckpoint(createCheckpoint(20));
+        assertThat(period.readCheckpoints()).extracting(Checkpoint::wallMillis).containsExactly(0L, 10_000L, 20_000L);
+
+        List<String> lines = Files.readAllLines(index);
+        Files.write(index, List.of(lines.getFirst(), lines.getLast()));
+        assertThatThrownBy(period::readCheckpoints).hasMessageContaining("damaged at line 2");
+    }
+
+    @Test
+    void coversNoGapAndKeepsTheBaseThatTheRetentionNeeds() throws IOException {
+        Period first = createPeriod("a", 0, 5, 100);
+        Period second = createPeriod("a", 100, 110, 200);
+        createPeriod("b", 300, -1, 310);
+        Period last = createPeriod("c", 400, 410, 500);
+        Coverage coverage = Coverage.readCoverage(new ArchiveDirectory(directory));
+
+        assertThat(LongStream.of(4, 201, 305, 409, 501))
+                .allMatch(seconds -> coverage.findSpan(seconds * 1_000).isEmpty());
+        assertThat(coverage.findSpan(105_000).orElseThrow().periods()).containsExactly(first, second);
+        assertThat(coverage.findSpan(110_000).orElseThrow().periods()).containsExactly(second);
+        assertThat(coverage.listWindows())
+                .extracting(window -> window.startMillis() + "-" + window.endMillis())
+                .containsExactly("5000-200000", "410000-500000");
+        assertThat(coverage.findOldestRequiredPeriod(Duration.ofSeconds(90))).contains(last);
+        assertThat(coverage.findOldestRequiredPeriod(Duration.ofMinutes(3))).contains(second);
+        assertThat(coverage.findOldestRequiredPeriod(Duration.ofSeconds(181))).contains(first);
+        assertThat(coverage.findOldestRequiredPeriod(Duration.ofSeconds(286))).isEmpty();
+    }
+
+    @Test
+    void mergesVersionsInAnyOrderToTheSameFiles() throws IOException {
+        List<ItemVersion> versions = new ArrayList<>();
+        for (int timestamp = 0; timestamp < 600; timestamp++) {
+            versions.add(new ItemVersion(
+                    "key" + timestamp % 150,
+                    timestamp,
+                    timestamp % 2 == 0 ? new byte[0] : ("{\"v\":" + timestamp + "}").getBytes(StandardCharsets.UTF_8)));
+        }
+        List<DataFile> files = mergeVersions(versions, "first");
+        assertThat(mergeVersions(versions.reversed(), "second"))
+                .isEqualTo(files)
+                .anyMatch(file -> file.dataFileS3Key().contains("-"));
+        List<Integer> values = new ArrayList<>();
+        files.forEach(file -> file.readLines(
+                directory.resolve("first"),
+                FileCipher.PLAINTEXT,
+                line -> values.add(line.at("/Item/v").asInt())));
+        assertThat(values)
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(450, 600)
+                        .filter(value -> value % 2 == 1)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void refusesTheTimesAtWhichItMayLackATable() throws IOException {
+        TableSchema kept = createSchema("kept", "k", false);
+        Period period = createPeriod("a", 0, 1, 2);
+        period.appendCheckpoint(createCheckpoint(
+                10,
+                0,
+                Map.of(
+                        2,
+                        kept,
+                        3,
+                        createSchema("swapped", "old", false),
+                        4,
+                        createSchema("swapped.restoring-0123456789abcdef", "new", false))));
+        Map<Integer, TableSchema> tables = Map.of(2, kept, 4, createSchema("swapped", "new", true));
+        period.appendCheckpoint(createCheckpoint(20, 1, tables));
+        period.appendCheckpoint(createCheckpoint(30, 2, tables));
+
+        assertThatThrownBy(() -> selectTables(15))
+                .hasMessageContaining("table swapped was restored or undeleted between");
+        assertThatThrownBy(() -> selectTables(25)).hasMessageContaining("does not know");
+        assertThatThrownBy(() -> selectTables(25, "temporary")).hasMessageContaining("does not know");
+        assertThat(selectTables(10)).isEqualTo(Map.of("kept", 2, "swapped", 3));
+        assertThat(selectTables(15, "kept")).isEqualTo(Map.of("kept", 2));
+        assertThat(selectTables(20)).isEqualTo(Map.of("kept", 2, "swapped", 4));
+        assertThat(selectTables(25, "kept", "swapped")).isEqualTo(selectTables(30));
+    }
+
+    @Test
+    void startsTheWindowOfAnUndeletedTableAtTheNextBase() throws IOException {
+        Duration retention = Duration.ofDays(1);
+        var archive = new ArchiveDirectory(directory);
+        Period first = createPeriod("a", 0, 1, 2);
+        Map<Integer, TableSchema> tables =
+                Map.of(1, createSchema("undeleted", "u", false), 2, createSchema("created", "c", false));
+        first.appendCheckpoint(createCheckpoint(10, 0, tables));
+        Period second = archive.createPeriod(new Period.Header("a", 3), createCheckpoint(10, 0, tables));
+        second.appendCheckpoint(createCheckpoint(20, 0, tables));
+        assertThat(TableWindows.readWindows(archive).getEarliestMillisByTableId(retention))
+                .isEqualTo(Map.of("c", 10_000L));
+
+        second.writeBaseEnd(new Period.BaseEnd(25_000_000, 25_000, Map.of(1, "undeleted", 2, "created"), 3));
+        second.appendCheckpoint(createCheckpoint(30, 0, tables));
+        assertThat(TableWindows.readWindows(archive).getEarliestMillisByTableId(retention))
+                .isEqualTo(Map.of("c", 10_000L, "u", 30_000L));
+        assertThat(TableWindows.readWindows(archive).getEarliestMillisByTableId(Duration.ofSeconds(5)))
+                .containsEntry("c", 25_000L);
+
+        archive.createPeriod(new Period.Header("b", 3), createCheckpoint(40, 0, tables));
+        assertThat(TableWindows.readWindows(archive).getEarliestMillisByTableId(retention))
+                .isEmpty();
+    }
+
+    private Map<String, Integer> selectTables(long seconds, String... names) throws IOException {
+        JsonFiles.writeFile(
+                directory.resolve("archive.json"),
+                JsonFiles.encodeLines(List.of(new ArchiveDirectory.Manifest(1, "id", false))));
+        return new ArchiveCut(directory, Instant.ofEpochSecond(seconds), FileCipher.PLAINTEXT)
+                .selectTables(Set.of(names));
+    }
+
+    private static TableSchema createSchema(String name, String tableId, boolean isRestored) {
+        return new TableSchema(
+                name,
+                List.of(new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.S)),
+                "3",
+                null,
+                null,
+                false,
+                tableId,
+                isRestored,
+                0,
+                Map.of());
+    }
+
+    private static Checkpoint createCheckpoint(long seconds, int deletionCount, Map<Integer, TableSchema> tables) {
+        return new Checkpoint(seconds * 1_000_000, seconds * 1_000, List.of(), deletionCount, tables);
+    }
+
+    private List<DataFile> mergeVersions(List<ItemVersion> versions, String name) throws IOException {
+        Files.createDirectories(directory.resolve(name).resolve("data"));
+        try (var partitions = new VersionPartitions(directory.resolve(name), "", FileCipher.PLAINTEXT, 400)) {
+            versions.forEach(partitions::addVersion);
+            return partitions.writeItems();
+        }
+    }
+
+    /** It has no base if {@code baseSeconds} is negative. */
+    private Period createPeriod(String streamArn, long startSeconds, long baseSeconds, long endSeconds)
+            throws IOException {
+        Period period = new ArchiveDirectory(directory)
+                .createPeriod(new Period.Header(streamArn, 2), createCheckpoint(startSeconds));
+        period.appendCheckpoint(createCheckpoint(endSeconds));
+        if (baseSeconds >= 0) {
+            period.writeBaseEnd(new Period.BaseEnd(baseSeconds * 1_000_000, baseSeconds * 1_000, Map.of(), 2));
+        }
+        return period;
+    }
+
+    private static Checkpoint createCheckpoint(long seconds) {
+        return createCheckpoint(seconds, 0, Map.of());
+    }
+}
