@@ -1,0 +1,297 @@
+package wold.model;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A randomized model of the rules for global indexes in docs/protocol.md. It takes durable votes and atomic commitment from
+ * {@link TransactionModel}. Each item has a shard of its own, and all entries share another. Every message is delayed arbitrarily.
+ */
+final class GlobalIndexModel {
+    /** The search finds a violation without any one of these rules. */
+    enum Rule {
+        VALIDATE_PREDICTION,
+        REFUSE_WRITES_WITHOUT_INDEX,
+        FENCE_AT_FIRST_WRITE,
+        RESOLVE_VOTES_BEFORE_SCAN,
+        SCAN_AT_RESOLVED_TIMESTAMP,
+        REFUSE_MARKED_ENTRY,
+        REFUSE_RECENT_ENTRY,
+        REFUSE_BELOW_HORIZON,
+        CHECK_OWNER_OF_PUT,
+        CHECK_OWNER_OF_DELETE,
+        RECORD_PLAIN_WRITE_AT_ITEM,
+        AWAIT_RUNNING_PLAIN_WRITE
+    }
+
+    private static final int ITEM_COUNT = 2;
+    private static final int KEY_COUNT = 3;
+    private static final int WRITE_COUNT = 10;
+    private static final int NO_KEY = 0;
+
+    /** {@code itemIndex} is -1 in a unique index. */
+    private record EntryKey(int indexKey, int itemIndex) {}
+
+    private final class Item {
+        final int index;
+        int indexKey = random.nextInt(KEY_COUNT + 1);
+        Attempt mark;
+        boolean isFenced;
+        long timestamp;
+
+        Item(int index) {
+            this.index = index;
+        }
+    }
+
+    /** A client's call. A plain write can be sent twice, by gateways of which only one knows the index. */
+    private final class Write {
+        final Item item = items.get(random.nextInt(ITEM_COUNT));
+        final int indexKey = random.nextInt(KEY_COUNT + 1);
+        final boolean isPlain = random.nextBoolean();
+        boolean isRecorded;
+        int runningCount;
+        int commitCount;
+    }
+
+    private static final class Attempt {
+        Write write;
+        boolean hasIndex;
+        /** True for a put. */
+        Map<EntryKey, Boolean> entries;
+
+        final List<Runnable> resolutions = new ArrayList<>();
+        int missingVoteCount;
+        boolean isRejected;
+        long itemTimestamp;
+        long commitTimestamp;
+    }
+
+    private final Set<Rule> rules;
+    private final SplittableRandom random;
+    private final boolean isUnique;
+    private final List<Item> items;
+    private final List<Runnable> messages = new ArrayList<>();
+    private final Map<EntryKey, Item> ownerByKey = new HashMap<>();
+    private final Map<EntryKey, Attempt> markByKey = new HashMap<>();
+    private final Map<EntryKey, Long> recentTimestampByKey = new HashMap<>();
+    private long entryTimestamp;
+    private long horizonTimestamp;
+    private boolean isCreated;
+    private boolean hasFailed;
+    private int backfilledCount;
+    private String violation;
+
+    private GlobalIndexModel(Set<Rule> rules, long seed) {
+        this.rules = rules;
+        random = new SplittableRandom(seed);
+        isUnique = random.nextBoolean();
+        items = IntStream.range(0, ITEM_COUNT).mapToObj(Item::new).toList();
+    }
+
+    static Optional<String> findViolation(Set<Rule> rules, int scheduleCount) {
+        return LongStream.range(0, scheduleCount)
+                .mapToObj(seed -> new GlobalIndexModel(rules, seed).runSchedule().map(text -> "seed=" + seed + ": " + text))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private Optional<String> runSchedule() {
+        int creationIndex = random.nextInt(WRITE_COUNT);
+        for (int writeIndex = 0; writeIndex < WRITE_COUNT; writeIndex++) {
+            if (writeIndex == creationIndex) {
+                isCreated = true;
+                items.forEach(item -> messages.add(() -> startBackfill(item)));
+            }
+            var write = new Write();
+            for (int count = write.isPlain ? 2 : 1; count > 0; count--) {
+                messages.add(() -> startAttempt(write, isCreated && random.nextInt(3) > 0));
+            }
+            deliverMessages(random.nextInt(12));
+            if (random.nextInt(8) == 0) {
+                // A failover, or the end of the retention.
+                recentTimestampByKey.clear();
+                horizonTimestamp = entryTimestamp;
+            }
+        }
+        deliverMessages(10_000);
+        require(violation != null || hasFailed || backfilledCount == ITEM_COUNT, "the backfill does not end");
+        return Optional.ofNullable(violation);
+    }
+
+    private void deliverMessages(int maxCount) {
+        for (int count = 0; count < maxCount && violation == null && !messages.isEmpty(); count++) {
+            // Newer messages are preferred, so that some are delayed for long.
+            int index = Math.max(random.nextInt(messages.size()), random.nextInt(messages.size()));
+            messages.remove(index).run();
+            checkEntries();
+        }
+    }
+
+    private void startAttempt(Write write, boolean hasIndex) {
+        if (write.isRecorded) {
+            return;
+        }
+        if (write.runningCount > 0 && rules.contains(Rule.AWAIT_RUNNING_PLAIN_WRITE)) {
+            messages.add(() -> startAttempt(write, hasIndex));
+            return;
+        }
+        var attempt = new Attempt();
+        attempt.write = write;
+        attempt.hasIndex = hasIndex;
+        attempt.entries = deriveEntries(attempt, random.nextInt(4) == 0 ? NO_KEY : write.item.indexKey);
+        attempt.missingVoteCount = 1 + attempt.entries.size();
+        write.runningCount++;
+        messages.add(() -> reportVote(attempt, voteOnItem(attempt)));
+        attempt.entries.forEach((key, isPut) -> messages.add(() -> reportVote(attempt, voteOnEntry(attempt, key, isPut))));
+    }
+
+    private Map<EntryKey, Boolean> deriveEntries(Attempt attempt, int oldKey) {
+        Write write = attempt.write;
+        Map<EntryKey, Boolean> entries = new LinkedHashMap<>();
+        if (attempt.hasIndex && oldKey != write.indexKey) {
+            entries.put(createKey(write.item, oldKey), false);
+            entries.put(createKey(write.item, write.indexKey), true);
+            entries.remove(createKey(write.item, NO_KEY));
+        }
+        return entries;
+    }
+
+    private EntryKey createKey(Item item, int indexKey) {
+        return new EntryKey(indexKey, isUnique ? -1 : item.index);
+    }
+
+    private boolean voteOnItem(Attempt attempt) {
+        Item item = attempt.write.item;
+        item.isFenced |= attempt.hasIndex && rules.contains(Rule.FENCE_AT_FIRST_WRITE);
+        if (item.mark != null
+                || (item.isFenced && !attempt.hasIndex && rules.contains(Rule.REFUSE_WRITES_WITHOUT_INDEX))
+                || (!attempt.entries.equals(deriveEntries(attempt, item.indexKey))
+                        && rules.contains(Rule.VALIDATE_PREDICTION))) {
+            return false;
+        }
+        item.mark = attempt;
+        attempt.itemTimestamp = ++item.timestamp;
+        attempt.commitTimestamp = Math.max(attempt.commitTimestamp, item.timestamp);
+        attempt.resolutions.add(() -> {
+            item.mark = null;
+            if (!attempt.isRejected) {
+                item.indexKey = attempt.write.indexKey;
+                item.timestamp = Math.max(item.timestamp, attempt.commitTimestamp);
+            }
+        });
+        return true;
+    }
+
+    private boolean voteOnEntry(Attempt attempt, EntryKey key, boolean isPut) {
+        Item item = attempt.write.item;
+        boolean hasOtherOwner = !ownerByKey.getOrDefault(key, item).equals(item);
+        if (markByKey.containsKey(key) || (isPut && hasOtherOwner && rules.contains(Rule.CHECK_OWNER_OF_PUT))) {
+            return false;
+        }
+        markByKey.put(key, attempt);
+        attempt.commitTimestamp = Math.max(attempt.commitTimestamp, ++entryTimestamp);
+        attempt.resolutions.add(() -> {
+            markByKey.remove(key);
+            if (attempt.isRejected) {
+                return;
+            }
+            if (isPut) {
+                ownerByKey.put(key, item);
+            } else if (!hasOtherOwner || !rules.contains(Rule.CHECK_OWNER_OF_DELETE)) {
+                ownerByKey.remove(key);
+            }
+            entryTimestamp = Math.max(entryTimestamp, attempt.commitTimestamp);
+            recentTimestampByKey.put(key, entryTimestamp);
+        });
+        return true;
+    }
+
+    private void reportVote(Attempt attempt, boolean isYes) {
+        attempt.isRejected |= !isYes;
+        if (--attempt.missingVoteCount > 0) {
+            return;
+        }
+        Write write = attempt.write;
+        require(attempt.isRejected || ++write.commitCount == 1, "a write applies twice");
+        messages.addAll(attempt.resolutions);
+        // The ledger gets the record when Decision is applied.
+        messages.add(() -> {
+            write.runningCount--;
+            write.isRecorded |= !attempt.isRejected
+                    && (attempt.entries.isEmpty() || rules.contains(Rule.RECORD_PLAIN_WRITE_AT_ITEM));
+        });
+    }
+
+    private void startBackfill(Item item) {
+        item.isFenced = true;
+        boolean mustWait = item.mark != null && !item.mark.hasIndex && rules.contains(Rule.RESOLVE_VOTES_BEFORE_SCAN);
+        messages.add(mustWait ? () -> startBackfill(item) : () -> scanItem(item));
+    }
+
+    private void scanItem(Item item) {
+        // The leader logs its clock, which follows those of its peers.
+        item.timestamp = Math.max(item.timestamp, entryTimestamp);
+        long timestamp = item.mark != null && rules.contains(Rule.SCAN_AT_RESOLVED_TIMESTAMP)
+                ? item.mark.itemTimestamp - 1
+                : item.timestamp;
+        EntryKey key = createKey(item, item.indexKey);
+        if (item.indexKey == NO_KEY) {
+            backfilledCount++;
+            return;
+        }
+        // The second message is a copy whose reply nobody awaits.
+        messages.add(() -> writeEntry(item, key, timestamp, true));
+        messages.add(() -> writeEntry(item, key, timestamp, false));
+    }
+
+    private void writeEntry(Item item, EntryKey key, long timestamp, boolean isAwaited) {
+        boolean mayBeOutdated = (markByKey.containsKey(key) && rules.contains(Rule.REFUSE_MARKED_ENTRY))
+                || (recentTimestampByKey.getOrDefault(key, 0L) > timestamp && rules.contains(Rule.REFUSE_RECENT_ENTRY))
+                || (timestamp < horizonTimestamp && rules.contains(Rule.REFUSE_BELOW_HORIZON));
+        if (!mayBeOutdated) {
+            ownerByKey.putIfAbsent(key, item);
+        }
+        if (!isAwaited) {
+            return;
+        }
+        Item owner = ownerByKey.get(key);
+        if (item.equals(owner)) {
+            backfilledCount++;
+        } else if (mayBeOutdated) {
+            messages.add(() -> scanItem(item));
+        } else {
+            hasFailed = true;
+            require(mayHaveKey(item, key) && mayHaveKey(owner, key), "the backfill reports a false duplicate");
+        }
+    }
+
+    private static boolean mayHaveKey(Item item, EntryKey key) {
+        return item.indexKey == key.indexKey || (item.mark != null && item.mark.write.indexKey == key.indexKey);
+    }
+
+    /** Readers wait for marks, so the index must equal the table whenever there is none. */
+    private void checkEntries() {
+        if (backfilledCount < ITEM_COUNT || !markByKey.isEmpty() || items.stream().anyMatch(item -> item.mark != null)) {
+            return;
+        }
+        List<Item> indexed = items.stream().filter(item -> item.indexKey != NO_KEY).toList();
+        require(
+                indexed.size() == ownerByKey.size()
+                        && indexed.stream().allMatch(item -> Objects.equals(ownerByKey.get(createKey(item, item.indexKey)), item)),
+                "the entries of an active index differ from the items");
+    }
+
+    private void require(boolean condition, String message) {
+        violation = condition || violation != null ? violation : message;
+    }
+}
