@@ -136,6 +136,7 @@ class ArchitectureTest {
                         "stream",
                         "backup",
                         "read",
+                        "index",
                         "coordinator",
                         "participant",
                         "replica",

@@ -33,12 +33,13 @@ public record CatalogChanges(
             // Many clients create their tables at each start, and a delayed creation destroys nothing.
             return new Outcome(map, MapStatus.ALREADY_EXISTS, /* recordsCall= */ false);
         }
-        if (map.nextTableId() > KeyLayout.MAX_TABLE_ID) {
+        if (map.nextTableId() + definition.listGlobalIndexes().size() > KeyLayout.MAX_TABLE_ID) {
             return new Outcome(map, MapStatus.LIMIT_EXCEEDED);
         }
         TableDefinition table = stampActivation(
                 map,
-                definition.withState(map.nextTableId(), streamView == null ? State.ACTIVE : State.CREATING),
+                GlobalIndexChanges.assignIds(
+                        definition.withState(map.nextTableId(), streamView == null ? State.ACTIVE : State.CREATING)),
                 RestorePoint.NONE);
         return Outcome.acceptIfSmallerThan(
                 MAX_MAP_BYTES, map, streamView == null ? map.withTable(table) : addStream(map, table, streamView));
@@ -50,6 +51,12 @@ public record CatalogChanges(
             return new Outcome(map, MapStatus.NOT_FOUND);
         }
         TableDefinition changed = update.applyTo(table);
+        if (update instanceof TableUpdate.IndexChange change) {
+            changed = GlobalIndexChanges.applyChange(changed, change, map.nextTableId());
+            if (changed == null || changed.listStorageIds().getLast() > KeyLayout.MAX_TABLE_ID) {
+                return new Outcome(map, changed == null ? MapStatus.ALREADY_EXISTS : MapStatus.LIMIT_EXCEEDED);
+            }
+        }
         if (!changed.equals(table)) {
             changed = changed.withHistory(table.history().withNextSettingsVersion());
         }
@@ -63,6 +70,7 @@ public record CatalogChanges(
         }
         // A full map must still allow clearing the protection, and removing tags.
         return (table.timeToLiveAttribute() == null && changed.timeToLiveAttribute() != null)
+                        || changed.indexes().size() > table.indexes().size()
                         || changed.options().sumTagBytes() > table.options().sumTagBytes()
                 ? Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(changed))
                 : Outcome.accept(map.withTable(changed));

@@ -20,6 +20,7 @@ public final class TableMaintenance {
     private final MapWriter writer;
     private final TableTransitions transitions;
     private final RetentionTimer timer = new RetentionTimer();
+    private final IndexMaintenance indexes;
     private boolean isUpdating;
     private boolean isResuming;
     private boolean isPurging;
@@ -27,11 +28,13 @@ public final class TableMaintenance {
     public TableMaintenance(ControlContext context, MapWriter writer, TableTransitions transitions) {
         this.context = context;
         this.writer = writer;
+        indexes = new IndexMaintenance(context, writer, transitions.getDatabase());
         this.transitions = transitions;
     }
 
     /** {@code fullNodeNames} are the nodes whose disks are nearly full. */
     public void runStep(List<String> fullNodeNames) {
+        indexes.runStep();
         ClusterMap map = context.getMap();
         boolean hasStepEnded = timer.advanceTime(map.deletedTables(), context.getNanos());
         List<DeletedTables.Entry> retained = map.deletedTables().listRetained();

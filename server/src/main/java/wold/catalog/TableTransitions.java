@@ -62,8 +62,10 @@ public final class TableTransitions {
                 predecessors,
                 (deleted, onDone) -> new ShardBroadcast(
                                 context,
-                                (shard, onResult) ->
-                                        database.setTableHidden(deleted.id(), true, map.version(), shard, onResult),
+                                repeatForEachId(
+                                        deleted,
+                                        (storageId, shard, onResult) -> database.setTableHidden(
+                                                storageId, true, map.version(), shard, onResult)),
                                 onDone)
                         .startRequests(),
                 status -> {
@@ -97,6 +99,10 @@ public final class TableTransitions {
         addStatus.accept(MapStatus.OK);
     }
 
+    Database getDatabase() {
+        return database;
+    }
+
     long getTimestamp() {
         return database.getStreams().getTimestamp();
     }
@@ -107,7 +113,11 @@ public final class TableTransitions {
                 .filter(candidate -> candidate.id() == tableId && !candidate.isActive())
                 .findFirst()
                 .orElse(null);
-        BiConsumer<Integer, Consumer<Result>> drop = (shard, onResult) -> database.dropTable(tableId, shard, onResult);
+        TableDefinition purgedTable = map.deletedTables().entries().stream()
+                .filter(entry -> entry.table().id() == tableId && !entry.isRetained())
+                .map(DeletedTables.Entry::table)
+                .findFirst()
+                .orElse(null);
         StreamDefinition stream = map.streams().entries().stream()
                 .filter(candidate -> candidate.table().id() == tableId && candidate.isChanging())
                 .findFirst()
@@ -125,18 +135,49 @@ public final class TableTransitions {
             finishReplacement(map, table, callback);
         } else if (table != null) {
             broadcastRequest(
-                    table.state() == State.PURGING
-                            ? drop
-                            : (shard, onResult) -> database.setTableHidden(
-                                    tableId, table.state() == State.DELETING, map.version(), shard, onResult),
+                    repeatForEachId(
+                            table,
+                            table.state() == State.PURGING
+                                    ? database::dropTable
+                                    : (storageId, shard, onResult) -> database.setTableHidden(
+                                            storageId,
+                                            table.state() == State.DELETING,
+                                            map.version(),
+                                            shard,
+                                            onResult)),
                     new MapCommand.CompleteTransition(table.name(), table.computeUuid(), table.state()),
                     callback);
-        } else if (map.deletedTables().entries().stream()
-                .anyMatch(entry -> entry.table().id() == tableId && !entry.isRetained())) {
-            broadcastRequest(drop, new MapCommand.CompletePurge(tableId), callback);
+        } else if (purgedTable != null) {
+            broadcastRequest(
+                    repeatForEachId(purgedTable, database::dropTable), new MapCommand.CompletePurge(tableId), callback);
         } else {
             callback.accept(MapStatus.OK);
         }
+    }
+
+    private interface StorageRequest {
+        void sendRequest(int storageId, int shard, Consumer<Result> onResult);
+    }
+
+    private static BiConsumer<Integer, Consumer<Result>> repeatForEachId(
+            TableDefinition table, StorageRequest request) {
+        return (shard, onResult) -> sendForEachId(table, request, shard, onResult);
+    }
+
+    /** Passes on Committed only if {@code shard} answers that for the table and for each global index. */
+    private static void sendForEachId(
+            TableDefinition table, StorageRequest request, int shard, Consumer<Result> onResult) {
+        List<Integer> storageIds = table.listStorageIds();
+        List<Result> results = new ArrayList<>();
+        storageIds.forEach(storageId -> request.sendRequest(storageId, shard, result -> {
+            results.add(result);
+            if (results.size() == storageIds.size()) {
+                onResult.accept(results.stream()
+                        .filter(answer -> !(answer instanceof Result.Committed))
+                        .findFirst()
+                        .orElse(result));
+            }
+        }));
     }
 
     private void broadcastRequest(

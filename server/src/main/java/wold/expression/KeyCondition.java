@@ -55,9 +55,7 @@ final class KeyCondition {
         if (findTerm(path.getAttributeName()) != null) {
             throw new ValidationException("KeyConditionExpressions must only contain one condition per key");
         }
-        if (terms.size() == 2) {
-            throw new ValidationException("Conditions can be of length 1 or 2 only");
-        }
+
         terms.add(new Term(path.getAttributeName(), call.opcode(), firstValueIndex, lastValueIndex));
     }
 
@@ -72,6 +70,10 @@ final class KeyCondition {
     }
 
     KeyRange createRange(KeySpace space, Value[] values) {
+        if (terms.size() > 2
+                && space.getPartitionKeys().size() + space.getSortKeys().size() <= 2) {
+            throw new ValidationException("Conditions can be of length 1 or 2 only");
+        }
         List<Value> equalValues = new ArrayList<>();
         for (KeySchema.Attribute key : space.getPartitionKeys()) {
             equalValues.add(requireEquality(key, values));
@@ -83,6 +85,7 @@ final class KeyCondition {
         if (sortTermCount == 0) {
             return space.createEqualRange(equalValues);
         }
+        checkSortPrefix(space.getSortKeys());
         for (KeySchema.Attribute key : space.getSortKeys().subList(0, sortTermCount - 1)) {
             equalValues.add(requireEquality(key, values));
         }
@@ -103,6 +106,23 @@ final class KeyCondition {
                                 .end());
             default -> equal;
         };
+    }
+
+    private void checkSortPrefix(List<KeySchema.Attribute> sortKeys) {
+        List<String> unfixedNames = new ArrayList<>();
+        for (KeySchema.Attribute key : sortKeys) {
+            Term term = findTerm(key.name());
+            if (term != null && !unfixedNames.isEmpty()) {
+                throw new ValidationException(
+                        "RANGE key attributes %s must have equality conditions specified in the query because a condition is present on key attribute %s"
+                                .formatted(
+                                        String.join(", ", unfixedNames),
+                                        key.name().getString()));
+            }
+            if (term == null || term.opcode() != Opcode.EQUAL) {
+                unfixedNames.add(key.name().getString());
+            }
+        }
     }
 
     private static List<Value> appendValue(List<Value> values, Value lastValue) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.item.IndexSchema;
 import wold.item.Value;
@@ -37,6 +38,14 @@ public final class ReadPlan {
     /** Returns whether the projection names an attribute that the entries of {@code index} lack. */
     public boolean needsItems(IndexSchema index) {
         return projectedAttributes != null && !projectedAttributes.stream().allMatch(index::projectsAttribute);
+    }
+
+    public List<String> listUnprojectedNames(IndexSchema index) {
+        return Stream.ofNullable(projectedAttributes)
+                .flatMap(List::stream)
+                .filter(name -> !index.projectsAttribute(name))
+                .map(Value::getString)
+                .toList();
     }
 
     /** Returns the keys that satisfy the key condition, which the read must have. */

@@ -1,5 +1,6 @@
 package wold.expression;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WriteAction.Kind;
 import wold.item.ValidationException;
@@ -35,13 +36,43 @@ public final class WriteEvaluator {
         if (!WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE)) {
             return null;
         }
+        return readTargets(program, oldItem).projectItem(item);
+    }
+
+    /** Returns the top-level attributes that an update names as targets. */
+    public Set<Value> listUpdatedAttributes(byte[] program) {
+        try {
+            return WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE)
+                    ? readTargets(program, null).getMembers().keySet()
+                    : Set.of();
+        } catch (ValidationException _) {
+            // The condition's constants alone exceed the work limit, so the update never applies.
+            return Set.of();
+        }
+    }
+
+    /** Returns whether the condition of a put is attribute_not_exists, or a conjunction that starts with it. */
+    public boolean requiresMissingAttribute(byte[] program) {
+        if (!WritePrograms.hasFlag(program, WritePrograms.HAS_CONDITION)) {
+            return false;
+        }
+        reader.open(program, null);
+        reader.skipValue();
+        Opcode opcode = reader.readOpcode();
+        while (opcode == Opcode.AND) {
+            opcode = reader.readOpcode();
+        }
+        return opcode == Opcode.ATTRIBUTE_NOT_EXISTS;
+    }
+
+    private PathTree readTargets(byte[] program, byte @Nullable [] oldItem) {
         reader.open(program, oldItem);
         reader.skipValue();
         if (WritePrograms.hasFlag(program, WritePrograms.HAS_CONDITION)) {
             // Only the evaluation finds the end of the condition's instructions.
             conditions.evaluateCondition();
         }
-        return PathTree.readTargets(reader).projectItem(item);
+        return PathTree.readTargets(reader);
     }
 
     private Evaluation runProgram(byte[] program, byte @Nullable [] item) {

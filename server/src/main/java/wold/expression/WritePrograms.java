@@ -1,6 +1,7 @@
 package wold.expression;
 
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
 import wold.expression.WriteAction.Kind;
 import wold.item.Items;
 import wold.item.Value;
@@ -23,11 +24,17 @@ public final class WritePrograms {
     private static final int MEASURES_OLD_ITEM = 0x80;
 
     /** The flags and the count of actions. */
-    static final int HEADER_BYTES = 2;
+    public static final int HEADER_BYTES = 2;
 
     private static final Kind[] KINDS = Kind.values();
 
     private WritePrograms() {}
+
+    /** Starts the program of a global index entry, which has only its header in common with the others. */
+    public static ByteWriter writeEntryHeader(ByteWriter writer, boolean isPut, int actionCount) {
+        return writer.writeByte((isPut ? Kind.PUT : Kind.DELETE).ordinal())
+                .writeByte(Math.min(actionCount, MEASURES_OLD_ITEM - 1));
+    }
 
     /** Returns false for a condition check. */
     public static boolean isWrite(byte[] program) {

@@ -15,7 +15,7 @@ public final class IndexCodec {
         ByteWriter writer = new ByteWriter(64).writeVarint(table.id());
         IndexDefinition.writeKeys(writer, table.listKeys());
         writer.writeVarint(table.indexes().size());
-        table.indexes().forEach(index -> index.writeTo(writer));
+        table.indexes().forEach(index -> index.writeSchema(writer));
         return writer.toByteArray();
     }
 
@@ -37,7 +37,7 @@ public final class IndexCodec {
                 null,
                 false,
                 ConflictMode.EXCLUSIVE);
-        List<IndexDefinition> indexes = Stream.generate(() -> IndexDefinition.readFrom(reader))
+        List<IndexDefinition> indexes = Stream.generate(() -> IndexDefinition.readSchema(reader))
                 .limit(reader.readCount())
                 .toList();
         return new KeySchema(table.withIndexes(indexes)).getIndexes();

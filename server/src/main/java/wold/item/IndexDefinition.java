@@ -12,16 +12,20 @@ import wold.item.TableDefinition.KeyType;
 /**
  * A secondary index as the metadata group stores it.
  *
- * @param number identifies the index within its table, from 1 to {@link KeyLayout#MAX_INDEX_NUMBER}
+ * @param number identifies a local index within its table, from 1 to {@link KeyLayout#MAX_INDEX_NUMBER}. The two higher numbers are the kinds of global index.
+ * @param id of a global index, which is never reused, and otherwise 0
  * @param includedAttributes the NonKeyAttributes of {@link Projection#INCLUDE}, and otherwise empty
  */
 public record IndexDefinition(
         int number,
+        int id,
         String name,
         List<KeyAttribute> partitionKeys,
         List<KeyAttribute> sortKeys,
         Projection projection,
-        List<String> includedAttributes) {
+        List<String> includedAttributes,
+        Provisioning provisioning,
+        IndexStatus status) {
 
     /** The attributes of an entry besides the keys of the table and of the index. The ordinals are stored. */
     public enum Projection {
@@ -30,28 +34,85 @@ public record IndexDefinition(
         KEYS_ONLY
     }
 
+    public IndexDefinition(
+            int number,
+            String name,
+            List<KeyAttribute> partitionKeys,
+            List<KeyAttribute> sortKeys,
+            Projection projection,
+            List<String> includedAttributes) {
+        this(
+                number,
+                0,
+                name,
+                partitionKeys,
+                sortKeys,
+                projection,
+                includedAttributes,
+                Provisioning.NONE,
+                IndexStatus.ACTIVE);
+    }
+
+    public IndexDefinition withStatus(int newId, IndexStatus newStatus) {
+        return new IndexDefinition(
+                number, newId, name, partitionKeys, sortKeys, projection, includedAttributes, provisioning, newStatus);
+    }
+
+    public IndexDefinition withProvisioning(Provisioning newProvisioning) {
+        return new IndexDefinition(
+                number, id, name, partitionKeys, sortKeys, projection, includedAttributes, newProvisioning, status);
+    }
+
+    public boolean isGlobal() {
+        return number >= KeyLayout.GLOBAL_INDEX_NUMBER;
+    }
+
+    public boolean isUnique() {
+        return number == KeyLayout.UNIQUE_INDEX_NUMBER;
+    }
+
+    public int getKeySpaceId(int tableId) {
+        return KeyLayout.getKeySpaceId(isGlobal() ? id : tableId, number);
+    }
+
     public List<KeyAttribute> listKeys() {
         return Stream.concat(partitionKeys.stream(), sortKeys.stream()).toList();
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeByte(number).writeBytes(name.getBytes(UTF_8));
+        writeSchema(writer);
+        provisioning.writeTo(writer);
+        status.writeTo(writer);
+    }
+
+    public static IndexDefinition readFrom(ByteReader reader) {
+        IndexDefinition index = readSchema(reader);
+        return index.withProvisioning(Provisioning.readFrom(reader)).withStatus(index.id, IndexStatus.readFrom(reader));
+    }
+
+    /** Writes only what the derivation of entries needs. */
+    void writeSchema(ByteWriter writer) {
+        writer.writeByte(number).writeVarint(id).writeBytes(name.getBytes(UTF_8));
         writeKeys(writer, partitionKeys);
         writeKeys(writer, sortKeys);
         writer.writeByte(projection.ordinal()).writeVarint(includedAttributes.size());
         includedAttributes.forEach(attribute -> writer.writeBytes(attribute.getBytes(UTF_8)));
+        writer.writeByte(status.state().ordinal());
     }
 
-    public static IndexDefinition readFrom(ByteReader reader) {
+    static IndexDefinition readSchema(ByteReader reader) {
         return new IndexDefinition(
                 reader.readByte(),
+                reader.readVarint(),
                 readName(reader),
                 readKeys(reader),
                 readKeys(reader),
                 reader.readEnum(Projection.values()),
                 Stream.generate(() -> readName(reader))
                         .limit(reader.readCount())
-                        .toList());
+                        .toList(),
+                Provisioning.NONE,
+                new IndexStatus(reader.readEnum(IndexStatus.State.values())));
     }
 
     static void writeKeys(ByteWriter writer, List<KeyAttribute> keys) {

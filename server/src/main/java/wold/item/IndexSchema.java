@@ -2,6 +2,8 @@ package wold.item;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
@@ -12,7 +14,7 @@ import wold.runtime.KeyRange;
 /**
  * Derives the entries of one index from items. An entry's value is the projection of its item. Its key is the {@link KeyLayout}
  * prefix, each partition key's payload after its varint length, and then the sort keys and the table's remaining keys, each escaped and
- * terminated. So entries sort by their attributes in that order, and no two items share one.
+ * terminated. So entries sort by their attributes in that order, and no two items share one. A unique index omits the table's keys.
  */
 public final class IndexSchema implements KeySpace {
     /** Follows each zero byte of a payload. Two zero bytes end the payload. */
@@ -59,7 +61,7 @@ public final class IndexSchema implements KeySpace {
 
     @Override
     public int getKeySpaceId() {
-        return KeyLayout.getKeySpaceId(table.getTable().id(), definition.number());
+        return definition.getKeySpaceId(table.getTable().id());
     }
 
     @Override
@@ -91,21 +93,47 @@ public final class IndexSchema implements KeySpace {
         return projectsAllAttributes() || projectedNames.contains(name);
     }
 
-    /** Returns the key of the entry of {@code item}, or null if the item is absent or lacks a key attribute. */
+    /** Returns whether an update of the attributes with {@code names}, which may create its item, can change an entry. */
+    public boolean mayChangeWith(Set<Value> names) {
+        return rowKeys.size() == table.getRowKeys().size() || names.stream().anyMatch(this::projectsAttribute);
+    }
+
+    /** Returns whether {@code item} has every key attribute, valid or not. */
+    public boolean hasAllKeys(byte[] item) {
+        return rowKeys.stream().allMatch(key -> Value.wrap(item).findMember(key.name()) != null);
+    }
+
+    /** Returns a map of the partition keys and sort keys of {@code item}, which must have an entry. */
+    public byte[] extractIndexKey(byte[] item) {
+        return KeySpace.extractAttributes(item, rowKeys.subList(0, getKeyCount()));
+    }
+
+    private int getKeyCount() {
+        return partitionKeys.size() + sortKeys.size();
+    }
+
+    /** Returns the key of the entry of {@code item}, or null if the item is absent, or a key attribute is missing or invalid. */
     public byte @Nullable [] findEntryKey(byte @Nullable [] item) {
         if (item == null) {
             return null;
         }
         Value map = Value.wrap(item);
         List<Value> values = new ArrayList<>(rowKeys.size());
+        int remainingBytes = KeySchema.MAX_PARTITION_KEY_BYTES;
         for (Attribute key : rowKeys) {
             Value value = map.findMember(key.name());
             if (value == null || value.getType() != key.type()) {
                 return null;
             }
+            remainingBytes = (values.size() == partitionKeys.size() ? KeySchema.MAX_SORT_KEY_BYTES : remainingBytes)
+                    - value.getPayloadLength();
+            if (values.size() < getKeyCount() && (value.getPayloadLength() == 0 || remainingBytes < 0)) {
+                return null;
+            }
             values.add(value);
         }
-        return encodeValues(values).toByteArray();
+        return encodeValues(definition.isUnique() ? values.subList(0, getKeyCount()) : values)
+                .toByteArray();
     }
 
     /** Returns the value of the entry of {@code item}. */
@@ -124,12 +152,26 @@ public final class IndexSchema implements KeySpace {
         return writer.endSortedContainer().toByteArray();
     }
 
-    /** Throws {@link ValidationException} if {@code item} has an invalid key of this index, or is too large together with its entry. */
+    /** Like {@link #checkItem}. An item that a backfill has skipped can still be updated, as long as its index key stays the same. */
+    public void checkChange(byte @Nullable [] oldItem, byte[] newItem) {
+        if (!definition.isGlobal()
+                || oldItem == null
+                || rowKeys.stream()
+                        .anyMatch(key -> !Objects.equals(
+                                Value.wrap(oldItem).findMember(key.name()),
+                                Value.wrap(newItem).findMember(key.name())))) {
+            checkItem(newItem);
+        }
+    }
+
+    /** Throws {@link ValidationException} if {@code item} has an invalid key of this index, or is too large together with its local entry. */
     public void checkItem(byte[] item) {
         Value map = Value.wrap(item);
         checkKeys(map, partitionKeys, KeySchema.MAX_PARTITION_KEY_BYTES);
         checkKeys(map, sortKeys, KeySchema.MAX_SORT_KEY_BYTES);
-        if (2 * item.length > Items.MAX_ITEM_BYTES / Items.MAX_SIZE_RATIO && findEntryKey(item) != null) {
+        if (!definition.isGlobal()
+                && 2 * item.length > Items.MAX_ITEM_BYTES / Items.MAX_SIZE_RATIO
+                && findEntryKey(item) != null) {
             int byteCount = Items.getSize(item) + Items.getSize(projectItem(item));
             if (byteCount > Items.MAX_ITEM_BYTES) {
                 throw new ValidationException(
@@ -141,13 +183,14 @@ public final class IndexSchema implements KeySpace {
 
     @Override
     public byte[] encodeKey(byte[] keyAttributes) {
-        byte[] key = findEntryKey(keyAttributes);
-        if (key == null || Value.wrap(keyAttributes).countElements() != rowKeys.size()) {
+        Value map = Value.wrap(keyAttributes);
+        if (map.countElements() != rowKeys.size()
+                || !rowKeys.stream().allMatch(key -> hasType(map.findMember(key.name()), key))) {
             throw KeySchema.createMismatchError();
         }
         var _ = table.encodeKeyOfItem(keyAttributes);
         checkItem(keyAttributes);
-        return key;
+        return Objects.requireNonNull(findEntryKey(keyAttributes));
     }
 
     @Override
@@ -160,6 +203,10 @@ public final class IndexSchema implements KeySpace {
         ByteWriter key = encodeBound(values);
         return KeyRange.createForPrefix(
                 key.truncate(key.getLength() - TERMINATOR_BYTES).toByteArray());
+    }
+
+    private static boolean hasType(@Nullable Value value, Attribute key) {
+        return value != null && value.getType() == key.type();
     }
 
     private ByteWriter encodeBound(List<Value> values) {

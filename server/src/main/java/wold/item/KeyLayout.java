@@ -8,6 +8,7 @@ import wold.runtime.KeyRange;
  * big-endian. A shard owns one range of that hash ({@link ShardRanges}), so its keys of a table are consecutive.
  *
  * <p>The entries of a local index have their item's prefix, with the index's number in the high four bits of the table id.
+ * A global index has an id of its own from the sequence of table ids, under {@link #GLOBAL_INDEX_NUMBER} or {@link #UNIQUE_INDEX_NUMBER}, and hashes its own partition key.
  * These first four bytes identify a <em>key space</em>: the items of a table, or the entries of one index.
  */
 public final class KeyLayout {
@@ -19,6 +20,8 @@ public final class KeyLayout {
     public static final int FIRST_USER_TABLE_ID = 2;
 
     public static final int MAX_INDEX_NUMBER = 5;
+    public static final int GLOBAL_INDEX_NUMBER = 6;
+    public static final int UNIQUE_INDEX_NUMBER = 7;
 
     private static final int TABLE_ID_BITS = 28;
 
@@ -26,7 +29,7 @@ public final class KeyLayout {
 
     private KeyLayout() {}
 
-    /** Returns the table of an item or of an index entry. */
+    /** Returns the table of an item or of a local entry, or the index of a global entry. */
     public static int getTableId(byte[] key) {
         return getTableId(key, 0);
     }
@@ -46,6 +49,14 @@ public final class KeyLayout {
 
     public static boolean isIndexEntry(byte[] key) {
         return getKeySpaceId(key) > MAX_TABLE_ID;
+    }
+
+    public static boolean isGlobalEntry(byte[] key) {
+        return key[0] >> (TABLE_ID_BITS % Byte.SIZE) >= GLOBAL_INDEX_NUMBER;
+    }
+
+    public static boolean isUniqueEntry(byte[] key) {
+        return key[0] >> (TABLE_ID_BITS % Byte.SIZE) == UNIQUE_INDEX_NUMBER;
     }
 
     /** Returns the table id and partition hash, which nearly always identify a partition. */

@@ -31,9 +31,13 @@ public sealed interface KeySpace permits KeySchema, IndexSchema {
 
     /** Returns a map of the {@link #getRowKeys} of a stored row. */
     default byte[] extractKeyAttributes(byte[] row) {
+        return extractAttributes(row, getRowKeys());
+    }
+
+    static byte[] extractAttributes(byte[] row, List<Attribute> attributes) {
         Value map = Value.wrap(row);
         ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
-        for (Attribute attribute : getRowKeys()) {
+        for (Attribute attribute : attributes) {
             writer.writeValue(attribute.name()).writeValue(KeySchema.getItemKeyValue(map, attribute));
         }
         return writer.endContainer().toByteArray();

@@ -128,8 +128,25 @@ public record TableDefinition(
 
     /** Returns the {@link KeyLayout#getKeySpaceId(int, int)} of the items, and of each index. */
     public List<Integer> listKeySpaceIds() {
-        return Stream.concat(Stream.of(id), indexes.stream().map(index -> KeyLayout.getKeySpaceId(id, index.number())))
+        return Stream.concat(Stream.of(id), indexes.stream().map(index -> index.getKeySpaceId(id)))
                 .toList();
+    }
+
+    /** Returns the ids of the table and of its global indexes, each of which a shard hides or drops separately. */
+    public List<Integer> listStorageIds() {
+        return Stream.concat(Stream.of(id), listGlobalIndexes().stream().map(IndexDefinition::id))
+                .toList();
+    }
+
+    public List<IndexDefinition> listGlobalIndexes() {
+        return indexes.stream().filter(IndexDefinition::isGlobal).toList();
+    }
+
+    public @Nullable IndexDefinition findIndex(String indexName) {
+        return indexes.stream()
+                .filter(index -> index.name().equals(indexName))
+                .findFirst()
+                .orElse(null);
     }
 
     public boolean isActive() {

@@ -106,7 +106,7 @@ public record ClusterMap(
     }
 
     public ClusterMap withTable(TableDefinition table) {
-        int newNextTableId = Math.max(nextTableId, table.id() + 1);
+        int newNextTableId = Math.max(nextTableId, Collections.max(table.listStorageIds()) + 1);
         return new ClusterMap(
                 clusterId,
                 version,

@@ -49,6 +49,8 @@ public sealed interface MapCommand {
         REPORT,
         STOP
     }
+    /** A data shard has lost entries in the recovery of {@code generation}. */
+    record RebuildIndexes(int generation) implements MapCommand {}
 
     record PublishTables(List<TablePublication> publications) implements MapCommand {}
 

@@ -13,6 +13,7 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.ConflictMode;
 import wold.item.HashRange;
+import wold.item.IndexDefinition;
 import wold.item.Provisioning;
 import wold.item.ShardSplit;
 import wold.item.StreamDefinition;
@@ -45,14 +46,16 @@ final class MapCommandCodec {
         SET_STREAM_RETENTION,
         START_SPLIT,
         ADVANCE_SPLIT,
-        UPDATE_ARCHIVE
+        UPDATE_ARCHIVE,
+        REBUILD_INDEXES
     }
 
     private enum UpdateType {
         SETTINGS,
         TIME_TO_LIVE,
         TAGS,
-        STREAM
+        STREAM,
+        INDEX
     }
 
     private MapCommandCodec() {}
@@ -133,6 +136,10 @@ final class MapCommandCodec {
             case MapCommand.CompletePurge complete -> {
                 writeEnum(writer, CommandType.COMPLETE_PURGE);
                 writer.writeVarint(complete.tableId());
+            }
+            case MapCommand.RebuildIndexes rebuild -> {
+                writeEnum(writer, CommandType.REBUILD_INDEXES);
+                writer.writeVarint(rebuild.generation());
             }
             case MapCommand.PublishTables publish -> {
                 writeEnum(writer, CommandType.PUBLISH_TABLES);
@@ -221,6 +228,7 @@ final class MapCommandCodec {
                 new MapCommand.CompleteTransition(
                         readString(reader), readUuid(reader), reader.readEnum(TableDefinition.State.values()));
             case COMPLETE_PURGE -> new MapCommand.CompletePurge(reader.readVarint());
+            case REBUILD_INDEXES -> new MapCommand.RebuildIndexes(reader.readVarint());
             case PUBLISH_TABLES -> new MapCommand.PublishTables(readList(reader, MapCommandCodec::readPublication));
 
             case UPDATE_ARCHIVE ->
@@ -269,6 +277,13 @@ final class MapCommandCodec {
                 writeNullable(writer, change.view(), MapCommandCodec::writeEnum);
                 writeUpdate(writer, change.otherUpdate());
             }
+            case TableUpdate.IndexChange change -> {
+                writeEnum(writer, UpdateType.INDEX);
+                writeEnum(writer, change.action());
+                change.index().writeTo(writer);
+                writeList(writer, change.expectedStorageIds(), ByteWriter::writeInt);
+                writeUpdate(writer, change.otherUpdate());
+            }
             case TableUpdate.Tags tags -> {
                 writeEnum(writer, UpdateType.TAGS);
                 ClusterMapCodec.writeTags(writer, tags.addedTags());
@@ -288,6 +303,12 @@ final class MapCommandCodec {
                         Provisioning.readFrom(reader));
             case TIME_TO_LIVE -> new TableUpdate.TimeToLive(reader.readBoolean(), readString(reader));
             case STREAM -> new TableUpdate.StreamChange(readView(reader), readUpdate(reader));
+            case INDEX ->
+                new TableUpdate.IndexChange(
+                        reader.readEnum(TableUpdate.IndexChange.Action.values()),
+                        IndexDefinition.readFrom(reader),
+                        readList(reader, ByteReader::readInt),
+                        readUpdate(reader));
             case TAGS ->
                 new TableUpdate.Tags(ClusterMapCodec.readTags(reader), readList(reader, ClusterMapCodec::readString));
         };

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.item.ConflictMode;
+import wold.item.IndexDefinition;
 import wold.item.Provisioning;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
@@ -40,6 +41,26 @@ public sealed interface TableUpdate {
 
     /** Enables a stream, or without a {@code view} disables it, together with {@code otherUpdate}. */
     record StreamChange(@Nullable StreamView view, TableUpdate otherUpdate) implements TableUpdate {
+        @Override
+        public TableDefinition applyTo(TableDefinition table) {
+            return otherUpdate.applyTo(table);
+        }
+    }
+
+    /**
+     * Changes one global index, together with {@code otherUpdate}, which can update further ones.
+     *
+     * @param index for an update, its provisioning is a change
+     * @param expectedStorageIds the {@link TableDefinition#listStorageIds} of the definition against which the change was validated
+     */
+    record IndexChange(Action action, IndexDefinition index, List<Integer> expectedStorageIds, TableUpdate otherUpdate)
+            implements TableUpdate {
+        public enum Action {
+            CREATE,
+            UPDATE,
+            DELETE
+        }
+
         @Override
         public TableDefinition applyTo(TableDefinition table) {
             return otherUpdate.applyTo(table);

@@ -4,6 +4,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import wold.catalog.ArchiveChanges;
 import wold.catalog.CatalogChanges;
+import wold.catalog.GlobalIndexChanges;
 import wold.catalog.StreamChanges;
 import wold.metadata.ClusterMap;
 import wold.metadata.ClusterVersions;
@@ -38,6 +39,8 @@ record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis, In
             case MapCommand.UpdateArchive update ->
                 ArchiveChanges.updateArchive(map, update, context.loop().clock().getWallMillis());
 
+            case MapCommand.RebuildIndexes rebuild ->
+                Outcome.accept(GlobalIndexChanges.rebuildIndexes(map, rebuild.generation()));
             case MapCommand.PublishTables publish -> catalog.renameTables(map, publish.publications());
             case MapCommand.AddAccessKey add -> catalog.addAccessKey(map, add.accessKey());
             case MapCommand.RevokeAccessKey revoke -> catalog.revokeAccessKey(map, revoke.id());

@@ -7,6 +7,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
+import wold.catalog.GlobalIndexChanges;
 import wold.catalog.ItemExpiry;
 import wold.catalog.MapCatalog;
 import wold.catalog.SiteClocks;
@@ -86,6 +87,7 @@ public final class PlacementHost implements MessageHandler, Membership {
     private @Nullable Controller controller;
     private long appliedVersion = -1;
     private boolean isRefreshingRoutes;
+    private boolean isRequestingRebuild;
 
     public PlacementHost(
             Member self,
@@ -150,6 +152,16 @@ public final class PlacementHost implements MessageHandler, Membership {
 
     public SplitMap getSplitMap() {
         return new SplitCommands(context, metadata);
+    }
+
+    /** Returns whether the map has rebuilt the global indexes since the recovery of {@code generation}, and otherwise requests that. */
+    public boolean requestIndexRebuild(int generation) {
+        boolean isRebuilt = context.getMap().nextTableId() >= GlobalIndexChanges.getFirstId(generation);
+        if (!isRebuilt && !isRequestingRebuild) {
+            isRequestingRebuild = true;
+            metadata.sendCommand(null, new MapCommand.RebuildIndexes(generation), _ -> isRequestingRebuild = false);
+        }
+        return isRebuilt;
     }
 
     public Catalog getCatalog() {

@@ -23,8 +23,12 @@ import wold.transaction.coordinator.AttemptDecider;
 import wold.transaction.coordinator.AttemptFinisher;
 import wold.transaction.coordinator.AttemptTable;
 import wold.transaction.coordinator.Coordinator;
+import wold.transaction.coordinator.EntryPredictor;
 import wold.transaction.coordinator.PrepareSender;
 import wold.transaction.coordinator.TokenRequests;
+import wold.transaction.index.Backfills;
+import wold.transaction.index.EntryWriter;
+import wold.transaction.index.IndexRequests;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.CommitWatches;
 import wold.transaction.loop.MessageSender;
@@ -34,8 +38,11 @@ import wold.transaction.loop.ResendPolicy;
 import wold.transaction.loop.WatermarkSender;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.participant.HotItemPolicy;
+import wold.transaction.participant.IndexChanges;
+import wold.transaction.participant.MarkWaiters;
 import wold.transaction.participant.OutcomeQueries;
 import wold.transaction.participant.Participant;
+import wold.transaction.participant.PlainAttempts;
 import wold.transaction.participant.PlainWriter;
 import wold.transaction.participant.TailItems;
 import wold.transaction.participant.VoteReporter;
@@ -146,7 +153,10 @@ final class LoopAssembly {
 
         var tokens = new TailTokens(timers, policy, admission, settings);
         var items = new TailItems(context, timers, markClock, admission, memory, conflictModes);
-        var writeSets = new WriteSetEvaluator(timers, contention, admission, memory, conflictModes, items);
+        var indexChanges = new IndexChanges();
+        var waiters = new MarkWaiters(context, timers, admission, memory);
+        var writeSets =
+                new WriteSetEvaluator(timers, contention, admission, memory, conflictModes, items, indexChanges);
         var hotItems = new HotItemPolicy(context, markClock, contention, deferrals, memory, conflictModes, items);
         var outcomeQueries =
                 new OutcomeQueries(context, router, timers, markClock, admission, watermarks, memory, sender, items);
@@ -164,22 +174,12 @@ final class LoopAssembly {
                 resolver,
                 hotItems,
                 writeSets,
-                outcomeQueries);
+                outcomeQueries,
+                waiters);
         var voteSweeper =
                 new VoteSweeper(context, timers, watermarks, watermarkSender, sender, resends, settings, items);
         var participant = new Participant(
                 context, markClock, admission, memory, sender, items, resolver, voter, voteSweeper, outcomeQueries);
-        var writer = new PlainWriter(
-                context,
-                router,
-                admission,
-                memory,
-                scratch,
-                items,
-                tokens,
-                writeSets,
-                hotItems,
-                new OutcomeQueries(context, router, timers, markClock, admission, watermarks, memory, sender, items));
 
         var attempts = new AttemptTable(context.random().nextLong());
         var prepares = new PrepareSender(context, timers, contention, sender);
@@ -201,7 +201,27 @@ final class LoopAssembly {
         var coordinator = new Coordinator(
                 context, router, timers, admission, memory, sender, resends, settings, hooks, attempts, prepares,
                 finisher, decider);
-        var tokenRequests = new TokenRequests(router, timers, admission, memory, scratch, tokens, coordinator);
+        var tokenRequests = new TokenRequests(
+                router,
+                timers,
+                admission,
+                memory,
+                scratch,
+                tokens,
+                coordinator,
+                new EntryPredictor(router, admission, memory, scratch, requests, indexChanges));
+        var writer = new PlainWriter(
+                context,
+                router,
+                admission,
+                memory,
+                scratch,
+                items,
+                tokens,
+                writeSets,
+                hotItems,
+                new OutcomeQueries(context, router, timers, markClock, admission, watermarks, memory, sender, items),
+                new PlainAttempts(context, router, timers, admission, scratch, items, waiters, voter, coordinator));
 
         var memoryQueue = new ReadMemoryQueue(timers, policy, memory);
         var readContext = new ReadContext(
@@ -249,7 +269,12 @@ final class LoopAssembly {
                 tokenRequests,
                 writer,
                 reader,
-                shardSweeper);
+                shardSweeper,
+                new IndexRequests(
+                        items,
+                        indexChanges,
+                        new EntryWriter(context, timers, admission, scratch, items),
+                        new Backfills(router, timers, loadControl.getBackgroundQueue(), requests)));
         prefetcher = new MessagePrefetcher(contention, items, attempts);
     }
 }

@@ -17,6 +17,8 @@ final class OwnershipCheck {
             case Request.ReadShards read -> leader.ownsKey(read.selection().getFirstKey());
             case Request.Describe describe -> leader.ownsToken(describe.token());
             case Request.Revoke revoke -> leader.ownsToken(revoke.token());
+            case Request.Index index ->
+                index.request().listOperations().stream().allMatch(operation -> leader.ownsKey(operation.key()));
             // These name no key and no token.
             case Request.DropTable _,
                     Request.Import _,

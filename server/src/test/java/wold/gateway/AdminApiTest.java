@@ -45,7 +45,7 @@ class AdminApiTest {
                 .contains("not defined in AttributeDefinitions. Keys: [x]");
         assertThat(fixture.call("CreateTable", CREATE.replace("]}", "],'GlobalSecondaryIndexes':[{}]}"))
                         .getText())
-                .contains("GlobalSecondaryIndexes");
+                .contains("globalSecondaryIndexes.1.member.indexName");
     }
 
     @ParameterizedTest

@@ -61,6 +61,7 @@ class MapCommandCodecTest {
                 new MapCommand.PurgeTable("orders", id),
                 new MapCommand.CompleteTransition("orders", id, TableDefinition.State.UNDELETING),
                 new MapCommand.CompletePurge(9),
+                new MapCommand.RebuildIndexes(3),
                 new MapCommand.PublishTables(List.of(new TablePublication(
                         "staging", id, "orders", true, "t", ConflictMode.PIPELINED, new UUID(3, 4), 6, id))),
                 new MapCommand.UpdateArchive(

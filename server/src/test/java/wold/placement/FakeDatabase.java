@@ -24,6 +24,7 @@ import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.changelog.StreamShards;
 import wold.transaction.client.Database;
+import wold.transaction.protocol.IndexRequest;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.ResendContext;
@@ -113,6 +114,11 @@ final class FakeDatabase implements Database {
 
     @Override
     public void resetDateFloor(long signedSeconds, int shard, Consumer<Result> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void sendIndexRequest(IndexRequest request, int shard, Consumer<Result> callback) {
         throw new UnsupportedOperationException();
     }
 

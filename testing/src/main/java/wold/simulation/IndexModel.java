@@ -24,13 +24,31 @@ import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.protocol.Result;
 
-/** Local indexes on the items of {@link ItemModel}, and the checks of their entries and pages. */
+/** Indexes on the items of {@link ItemModel}, and the checks of their entries and pages. */
 public final class IndexModel {
     /** Updates change the key or only the value of an entry of the first, never touch one of the second, and always move one of the third. */
     public static final List<IndexDefinition> INDEXES = List.of(
             createIndex(1, "balance", KeyType.N, Projection.ALL),
             createIndex(2, "sk", KeyType.S, Projection.KEYS_ONLY),
             createIndex(3, "lastWriteId", KeyType.N, Projection.KEYS_ONLY));
+
+    /** Updates change the first two like the local ones above, and the third only by creating an item. No two items share a unique key. */
+    public static final List<IndexDefinition> GLOBAL_INDEXES = List.of(
+            createGlobalIndex(
+                    KeyLayout.GLOBAL_INDEX_NUMBER,
+                    List.of("sk"),
+                    new KeyAttribute("lastWriteId", KeyType.N),
+                    Projection.ALL),
+            createGlobalIndex(
+                    KeyLayout.UNIQUE_INDEX_NUMBER,
+                    List.of("sk", "pk"),
+                    new KeyAttribute("balance", KeyType.N),
+                    Projection.ALL),
+            createGlobalIndex(
+                    KeyLayout.GLOBAL_INDEX_NUMBER,
+                    List.of("sk"),
+                    new KeyAttribute("pk", KeyType.S),
+                    Projection.KEYS_ONLY));
 
     /** A read of the entries of {@code itemKeys}, which are one partition or the whole table. */
     public record IndexRead(IndexSchema index, KeyRange itemKeys, KeyRange entryKeys, boolean descending, int maxRows) {
@@ -60,7 +78,9 @@ public final class IndexModel {
     static Map<String, ItemState> convertPage(ItemModel model, IndexRead read, Result.Page page) {
         KeySchema table = read.index().getTableSchema();
         List<byte[]> items = page.rows().stream().map(Row::value).toList();
-        if (items.size() > read.maxRows() || (items.isEmpty() && !page.exhausted()) || !isSorted(read, items)) {
+        if (items.size() > read.maxRows()
+                || (items.isEmpty() && !page.exhausted())
+                || !(read.index().getDefinition().isGlobal() || isSorted(read, items))) {
             throw new SimulationFailure("the index page for maxRows=%d is out of order, too long or empty: %s"
                     .formatted(read.maxRows(), items.stream().map(Items::decode).toList()));
         }
@@ -74,6 +94,12 @@ public final class IndexModel {
                         + Items.decode(row.value()));
             }
         }
+        if (read.index().getDefinition().isGlobal()) {
+            model.getNames(read.itemKeys()).values().stream()
+                    .filter(_ -> page.exhausted())
+                    .forEach(name -> states.putIfAbsent(name, ItemState.ABSENT));
+            return states;
+        }
         KeyRange passedKeys = page.exhausted()
                 ? read.itemKeys()
                 : new KeyRange(read.itemKeys().start(), encodePartition(table, items.getLast()));
@@ -81,7 +107,7 @@ public final class IndexModel {
         return states;
     }
 
-    /** Fails unless {@code rows}, which one replica stores for {@code table}, have exactly the entries of their items. */
+    /** Fails unless {@code rows}, which one replica of each shard stores for {@code table}, have exactly the entries of their items. */
     static void checkEntries(TableDefinition table, List<Row> rows) {
         List<String> expectedEntries = new ArrayList<>();
         for (IndexSchema index : new KeySchema(table).getIndexes()) {
@@ -119,6 +145,19 @@ public final class IndexModel {
 
     private static byte[] encodePartition(KeySchema table, byte[] item) {
         return table.encodeKey(Items.getAttribute(item, "pk"), null);
+    }
+
+    private static IndexDefinition createGlobalIndex(
+            int number, List<String> partitionNames, KeyAttribute sortKey, Projection projection) {
+        return new IndexDefinition(
+                number,
+                "global-by-" + sortKey.name(),
+                partitionNames.stream()
+                        .map(name -> new KeyAttribute(name, KeyType.S))
+                        .toList(),
+                List.of(sortKey),
+                projection,
+                List.of());
     }
 
     private static IndexDefinition createIndex(int number, String attribute, KeyType type, Projection projection) {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import wold.codec.ByteWriter;
 import wold.history.Event;
 import wold.history.ItemState;
@@ -23,6 +24,8 @@ import wold.history.RecordedOutcome.ReasonCode;
 import wold.history.RecordedOutcome.Status;
 import wold.history.WriteRequest;
 import wold.item.Digest;
+import wold.item.KeySchema;
+import wold.item.TableDefinition;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.client.Database;
@@ -53,9 +56,56 @@ public final class RecordingClient {
     private final Map<String, Long> firstUseNanosByToken = new HashMap<>();
     private final Set<Long> requestIdsWithFirstAttempt = new HashSet<>();
 
+    /** Whether each request has the indexes of its gateway's catalog, instead of those of the table's creation. */
+    public boolean followsIndexChanges;
+
     RecordingClient(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.scheduler = cluster.scheduler;
+    }
+
+    /** Returns the schema of the key's table, with the indexes that {@code loop} knows of. */
+    public KeySchema findSchema(SimulatedLoop loop, String key) {
+        KeySchema schema = model.getSchema(key);
+        TableDefinition table = followsIndexChanges
+                ? loop.getNodeLoop().getCatalog().getTable(schema.getTable().name())
+                : null;
+        return table != null && table.id() == schema.getTable().id() ? new KeySchema(table) : schema;
+    }
+
+    private List<Operation> bindOperations(SimulatedLoop loop, Write write) {
+        return !followsIndexChanges
+                ? write.operations()
+                : IntStream.range(0, write.operations().size())
+                        .mapToObj(index -> Operation.bind(
+                                findSchema(
+                                        loop,
+                                        write.request().mutations().get(index).key()),
+                                write.operations().get(index).key(),
+                                write.operations().get(index).program()))
+                        .toList();
+    }
+
+    /** Only the tables of untracked keys are deleted. For another key, that reason means a missing index, and is no outcome. A token stays bound, and a refusal follows a transmission that may apply. */
+    private Result hideMissingIndex(Write write, Result result) {
+        return followsIndexChanges
+                        && (result.equals(new Result.Refused(Result.Cause.TABLE_DELETED))
+                                || (result instanceof Result.Cancelled cancelled && cancelled.hasDeletedTable()))
+                        && (result instanceof Result.Cancelled rejected
+                                ? IntStream.range(0, rejected.reasons().size())
+                                        .anyMatch(index ->
+                                                rejected.reasons().get(index).code() == Reason.Code.TABLE_DELETED
+                                                        && write.request()
+                                                                        .mutations()
+                                                                        .get(index)
+                                                                        .action()
+                                                                != Mutation.Action.UNTRACKED)
+                                : write.request().mutations().stream()
+                                        .noneMatch(mutation -> mutation.action() == Mutation.Action.UNTRACKED))
+                ? write.isPlain() && result instanceof Result.Cancelled
+                        ? new Result.Refused(Result.Cause.OLD_MAP)
+                        : new Result.Unknown()
+                : result;
     }
 
     public Write compileWrite(WriteRequest request, boolean isPlain) {
@@ -79,13 +129,13 @@ public final class RecordingClient {
         BiConsumer<Database, Consumer<Result>> call = write.isPlain()
                 ? (database, answer) -> database.writeItem(
                         token == null ? null : drawWriteId(request),
-                        write.operations().getFirst(),
-                        answer)
+                        bindOperations(loop, write).getFirst(),
+                        result -> answer.accept(hideMissingIndex(write, result)))
                 : (database, answer) -> database.writeTransaction(
                         computeDigest(Objects.requireNonNull(token)),
                         Operation.computeDigest(write.operations(), new ByteWriter(256)),
-                        write.operations(),
-                        answer);
+                        bindOperations(loop, write),
+                        result -> answer.accept(hideMissingIndex(write, result)));
         callDatabase(loop, write.isPlain() ? "plainWrite" : "transaction", request, call, callback, (start, result) -> {
             RecordedOutcome outcome =
                     !write.isPlain() && result instanceof Result.Cancelled cancelled && cancelled.hasDeletedTable()
@@ -95,7 +145,7 @@ public final class RecordingClient {
             if (outcome.isFinal()) {
                 checkMajority(loop, firstUseNanos, request);
             }
-            if (result instanceof Result.Written(var _, byte[] newItem, var _) && newItem != null) {
+            if (result instanceof Result.Written(var _, byte[] newItem, var _, var _) && newItem != null) {
                 String key = request.mutations().getFirst().key();
                 ItemState state = ItemModel.decodeItem(newItem);
                 if (state.writeIds().getLast() != request.id()) {
@@ -277,6 +327,7 @@ public final class RecordingClient {
                     Result.Versions _,
                     Result.Sizes _,
                     Result.Imported _,
+                    Result.Index _,
                     Result.TableSize _,
                     Result.Votes _ -> throw new SimulationFailure("a write was answered with " + result);
         };
@@ -292,8 +343,9 @@ public final class RecordingClient {
             case CONFLICT -> new RecordedOutcome.Reason(ReasonCode.CONFLICT, ItemState.ABSENT);
             case CONDITION_FAILED ->
                 new RecordedOutcome.Reason(ReasonCode.CONDITION_FAILED, ItemModel.decodeItem(reason.detail()));
-            case WRONG_SHARD -> throw new SimulationFailure("a client got reason=" + reason);
-            case INVALID, TABLE_DELETED, THROTTLED -> new RecordedOutcome.Reason(ReasonCode.OTHER, ItemState.ABSENT);
+            case WRONG_SHARD, STALE_ENTRIES -> throw new SimulationFailure("a client got reason=" + reason);
+            case INVALID, TABLE_DELETED, THROTTLED, DUPLICATE_KEY ->
+                new RecordedOutcome.Reason(ReasonCode.OTHER, ItemState.ABSENT);
         };
     }
 

@@ -28,6 +28,7 @@ import wold.simulation.fault.SpareMachineFault;
 import wold.simulation.fault.SplitDriver;
 import wold.simulation.workload.ConflictModeDriver;
 import wold.simulation.workload.HttpWorkload;
+import wold.simulation.workload.IndexChurn;
 import wold.simulation.workload.RandomWorkload;
 import wold.simulation.workload.SnapshotWorkload;
 import wold.simulation.workload.StreamWorkload;
@@ -53,6 +54,7 @@ final class SeedRunner {
     private final Simulation simulation;
     private final SimulatedCluster cluster;
     private final boolean hasStreams;
+    private final boolean changesIndexes;
 
     private SeedRunner(Scheduler scheduler, long seed) {
         this.scheduler = scheduler;
@@ -63,7 +65,11 @@ final class SeedRunner {
         ShardRanges ranges = randomRanges.drawInitialRanges(settings.shardCount());
         scheduler.printTrace(() -> plan + "\n" + settings + "\n" + ranges);
         simulation = new Simulation(scheduler, settings, ranges);
-        simulation.indexes = seed % 4 == 0 ? IndexModel.INDEXES : List.of();
+        simulation.indexes = seed % 4 == 0
+                ? IndexModel.INDEXES
+                : seed % 8 == 2 ? IndexModel.GLOBAL_INDEXES.subList((int) (seed / 24 % 3), 3) : List.of();
+        changesIndexes = seed % 8 == 6;
+        simulation.client.followsIndexChanges = changesIndexes;
         cluster = simulation.cluster;
         hasStreams = seed % 5 < 2;
         if (seed % 3 == 0) {
@@ -108,6 +114,8 @@ final class SeedRunner {
         }
         httpWorkloads.forEach(HttpWorkload::startClients);
         workload.startClients();
+        var indexes = new IndexChurn(cluster);
+        tables.stream().filter(_ -> changesIndexes).forEach(indexes::startChanges);
         snapshots.startClients();
         faults.scheduleNextFault();
         randomRanges.scheduleWrongTables(cluster, scheduler.getNanos() + plan.safetyPhaseNanos());
@@ -124,12 +132,14 @@ final class SeedRunner {
         httpWorkloads.forEach(HttpWorkload::stopClients);
         workload.stopClients();
         conflictModes.stopChanges();
+        indexes.stopChanges();
         snapshots.stopClients();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
                 () -> operator.getLeavingMachines().isEmpty(),
                 () -> "nodes=" + operator.getLeavingMachines() + " were not removed");
+        scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, indexes::isIdle, () -> "an index is neither active nor deleted");
         writeEveryKey(workload);
         workload.replayTokens();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a replayed token has no outcome");

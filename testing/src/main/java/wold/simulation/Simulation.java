@@ -4,15 +4,19 @@ import static wold.simulation.SimulatedCluster.ANY_MACHINE;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import wold.catalog.Catalog;
 import wold.history.HistoryChecker;
 import wold.history.Mutation;
 import wold.history.Violation;
@@ -156,8 +160,9 @@ public final class Simulation {
         long highestTimestamp = cluster.timestamps.getHighestTimestamp();
         for (TableDefinition table : tables) {
             // While the previous table is read, a delayed append can briefly recreate a removed replica.
+            TableDefinition current = client.followsIndexChanges ? fetchTable(table.name()) : table;
             waitUntilQuiescent();
-            compareReplicas(table);
+            compareReplicas(current);
         }
         List<String> keys = tables.stream()
                 .flatMap(table -> client.model.getNames(ItemModel.createTableRange(table.id())).values().stream())
@@ -190,13 +195,22 @@ public final class Simulation {
         return owner == shard;
     }
 
+    private TableDefinition fetchTable(String name) {
+        return cluster.awaitResult(
+                () -> "the catalog is unreadable",
+                callback -> cluster.callCatalog(
+                        Catalog::refresh,
+                        (catalog, _) -> callback.accept(Objects.requireNonNull(catalog.getTable(name)))));
+    }
+
     /** All replicas have applied their whole log, and a scan reads the rows as of its call. */
     private void compareReplicas(TableDefinition table) {
         var scans = new ArrayList<Map<SimulatedLoop, List<String>>>();
         var pendingLoops = new ArrayList<SimulatedLoop>();
+        var rowsByShard = new TreeMap<Integer, List<Row>>();
         var allKeys = new KeyRange(
                 KeyLayout.createBound(table.id(), 0, 1),
-                KeyLayout.createBound(table.listKeySpaceIds().getLast(), 1, 1));
+                KeyLayout.createBound(Collections.max(table.listKeySpaceIds()), 1, 1));
         ShardRanges ranges = SplitDriver.findNewestRanges(cluster);
         for (int shard : ranges.streamDataShards().toArray()) {
             var rowsByLoop = new LinkedHashMap<SimulatedLoop, List<String>>();
@@ -209,7 +223,7 @@ public final class Simulation {
                         .getStore(replica.status().shard())
                         .scan(allKeys, false, Integer.MAX_VALUE, Integer.MAX_VALUE, rows -> {
                             List<Row> tableRows = rows.stream()
-                                    .filter(row -> KeyLayout.getTableId(row.key()) == table.id())
+                                    .filter(row -> table.listKeySpaceIds().contains(KeyLayout.getKeySpaceId(row.key())))
                                     .toList();
                             if (tableRows.stream().anyMatch(row -> !hasOwnedRow(ranges, shard, row))) {
                                 throw new SimulationFailure(
@@ -219,7 +233,7 @@ public final class Simulation {
                             tableRows = tableRows.stream()
                                     .filter(row -> ranges.getShardOfKey(row.key()) == shard)
                                     .toList();
-                            IndexModel.checkEntries(table, tableRows);
+                            rowsByShard.put(shard, tableRows);
                             rowsByLoop.put(
                                     loop,
                                     tableRows.stream()
@@ -234,6 +248,8 @@ public final class Simulation {
                 LIVENESS_TIMEOUT_NANOS,
                 () -> pendingLoops.stream().noneMatch(loop -> loop.process.isAlive()),
                 () -> "no rows from " + pendingLoops);
+        IndexModel.checkEntries(
+                table, rowsByShard.values().stream().flatMap(List::stream).toList());
         for (Map<SimulatedLoop, List<String>> rowsByLoop : scans) {
             if (rowsByLoop.values().stream().distinct().count() > 1) {
                 throw new SimulationFailure("replicas differ: " + rowsByLoop);

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * A randomized model of the rules for global indexes in docs/protocol.md. It takes durable votes and atomic commitment from
+ * A randomized model of the rules for global indexes in docs/contributors/protocol.md. It takes durable votes and atomic commitment from
  * {@link TransactionModel}. Each item has a shard of its own, and all entries share another. Every message is delayed arbitrarily.
  */
 final class GlobalIndexModel {
@@ -100,7 +100,8 @@ final class GlobalIndexModel {
 
     static Optional<String> findViolation(Set<Rule> rules, int scheduleCount) {
         return LongStream.range(0, scheduleCount)
-                .mapToObj(seed -> new GlobalIndexModel(rules, seed).runSchedule().map(text -> "seed=" + seed + ": " + text))
+                .mapToObj(seed ->
+                        new GlobalIndexModel(rules, seed).runSchedule().map(text -> "seed=" + seed + ": " + text))
                 .flatMap(Optional::stream)
                 .findFirst();
     }
@@ -131,7 +132,7 @@ final class GlobalIndexModel {
     private void deliverMessages(int maxCount) {
         for (int count = 0; count < maxCount && violation == null && !messages.isEmpty(); count++) {
             // Newer messages are preferred, so that some are delayed for long.
-            int index = Math.max(random.nextInt(messages.size()), random.nextInt(messages.size()));
+            int index = random.ints(2, 0, messages.size()).max().orElseThrow();
             messages.remove(index).run();
             checkEntries();
         }
@@ -152,7 +153,8 @@ final class GlobalIndexModel {
         attempt.missingVoteCount = 1 + attempt.entries.size();
         write.runningCount++;
         messages.add(() -> reportVote(attempt, voteOnItem(attempt)));
-        attempt.entries.forEach((key, isPut) -> messages.add(() -> reportVote(attempt, voteOnEntry(attempt, key, isPut))));
+        attempt.entries.forEach(
+                (key, isPut) -> messages.add(() -> reportVote(attempt, voteOnEntry(attempt, key, isPut))));
     }
 
     private Map<EntryKey, Boolean> deriveEntries(Attempt attempt, int oldKey) {
@@ -281,13 +283,17 @@ final class GlobalIndexModel {
 
     /** Readers wait for marks, so the index must equal the table whenever there is none. */
     private void checkEntries() {
-        if (backfilledCount < ITEM_COUNT || !markByKey.isEmpty() || items.stream().anyMatch(item -> item.mark != null)) {
+        if (backfilledCount < ITEM_COUNT
+                || !markByKey.isEmpty()
+                || items.stream().anyMatch(item -> item.mark != null)) {
             return;
         }
-        List<Item> indexed = items.stream().filter(item -> item.indexKey != NO_KEY).toList();
+        List<Item> indexed =
+                items.stream().filter(item -> item.indexKey != NO_KEY).toList();
         require(
                 indexed.size() == ownerByKey.size()
-                        && indexed.stream().allMatch(item -> Objects.equals(ownerByKey.get(createKey(item, item.indexKey)), item)),
+                        && indexed.stream()
+                                .allMatch(item -> Objects.equals(ownerByKey.get(createKey(item, item.indexKey)), item)),
                 "the entries of an active index differ from the items");
     }
 

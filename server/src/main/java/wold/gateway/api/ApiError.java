@@ -33,6 +33,7 @@ public enum ApiError {
     TRANSACTION_IN_PROGRESS(400, Namespace.DYNAMODB + "TransactionInProgressException", "Message"),
     PARAMETER_MISMATCH(400, Namespace.DYNAMODB + "IdempotentParameterMismatchException", "Message"),
     DUPLICATE_REQUEST(400, Namespace.DYNAMODB + "DuplicateRequestException", "message"),
+    UNIQUE_INDEX_VIOLATION(400, Namespace.DYNAMODB + "UniqueIndexViolationException", "message"),
     LIMIT_EXCEEDED(400, Namespace.DYNAMODB + "LimitExceededException", "message"),
     EXPIRED_ITERATOR(400, Namespace.DYNAMODB + "ExpiredIteratorException", "message"),
     TRIMMED_DATA_ACCESS(400, Namespace.DYNAMODB + "TrimmedDataAccessException", "message"),

@@ -101,6 +101,7 @@ public final class Failures {
                     Result.Versions _,
                     Result.Sizes _,
                     Result.Imported _,
+                    Result.Index _,
                     Result.TableSize _,
                     Result.Votes _ ->
                 throw Invariants.createViolation("the operation does not expect result=%s", result);

@@ -156,9 +156,10 @@ public final class Tables {
         if (!NAME.matcher(name).matches()) {
             json.addViolation(offset, name, "satisfy regular expression pattern: " + NAME);
         }
-        if (name.length() < MIN_NAME_CHARS || name.length() > MAX_NAME_CHARS) {
+        int charCount = name.codePointCount(0, name.length());
+        if (charCount < MIN_NAME_CHARS || charCount > MAX_NAME_CHARS) {
             json.addViolation(
-                    offset, name, Violations.formatLengthConstraint(name.length(), MIN_NAME_CHARS, MAX_NAME_CHARS));
+                    offset, name, Violations.formatLengthConstraint(charCount, MIN_NAME_CHARS, MAX_NAME_CHARS));
         }
         return name;
     }

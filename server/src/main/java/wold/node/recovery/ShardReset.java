@@ -3,6 +3,7 @@ package wold.node.recovery;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import wold.catalog.GlobalIndexChanges;
 import wold.codec.ByteWriter;
 import wold.item.ShardRanges;
 import wold.item.StreamDefinition;
@@ -54,8 +55,10 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                     SnapshotState.Phase.RELEASED,
                     0,
                     0);
-            Stream<Command> commands =
-                    Stream.of(new Command.FenceMap(map.version()), new Command.SetSnapshot(snapshot));
+            Stream<Command> commands = Stream.of(
+                    new Command.FenceMap(map.version()),
+                    new Command.SetSnapshot(snapshot),
+                    new Command.DropIndexes(GlobalIndexChanges.getFirstId(order.generation())));
             return raft.resetShard(
                     order,
                     Set.of(),
@@ -65,10 +68,10 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                             .toList());
         }
         // This version supersedes every lost one that a cache or an older disk still holds.
-        ClusterMap newMap = mapReset.applyTo(map, requesterKey.id())
+        ClusterMap newMap = GlobalIndexChanges.rebuildIndexes(
+                        mapReset.applyTo(map, requesterKey.id()), order.generation())
                 .withVersion(Generations.getFirstTerm(order.generation()))
-                .withTableDeletions(map.tableDeletions().withRecoveryGap())
-                .withMinNextTableId(order.generation() * IDS_PER_GENERATION);
+                .withTableDeletions(map.tableDeletions().withRecoveryGap());
         // After a restart of all nodes, cluster time continues from a replica that can be older than the cached map.
         for (TableDefinition table : newMap.tables().values()) {
             if (table.history().activationMillis() > clusterMillis) {

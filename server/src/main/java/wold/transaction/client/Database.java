@@ -9,6 +9,7 @@ import wold.item.IndexSchema;
 import wold.item.ShardRanges;
 import wold.runtime.KeyRange;
 import wold.transaction.changelog.StreamShards;
+import wold.transaction.protocol.IndexRequest;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.ResendContext;
@@ -113,6 +114,9 @@ public interface Database {
 
     /** Makes one shard reject a table and keep its rows, or accept it again, as the map of {@code mapVersion} requires. Answers like {@link #dropTable}. */
     void setTableHidden(int tableId, boolean isHidden, long mapVersion, int shard, Consumer<Result> callback);
+
+    /** Sends {@code request} to one shard. One that names no key is refused if a split has changed the shard's range. */
+    void sendIndexRequest(IndexRequest request, int shard, Consumer<Result> callback);
 
     /** Delivers a command at least once to the metadata group's leader. Answers Written, whose new item is the encoded reply, or Unknown. */
     void sendMapCommand(byte[] encodedRequest, Consumer<Result> callback);

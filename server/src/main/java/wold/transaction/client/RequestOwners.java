@@ -2,6 +2,7 @@ package wold.transaction.client;
 
 import java.util.List;
 import wold.item.ShardRanges;
+import wold.transaction.protocol.IndexRequest;
 import wold.transaction.protocol.Request;
 
 /** Finds the shard that owns a request's token or first key. */
@@ -20,6 +21,9 @@ final class RequestOwners {
                 ranges.getShardOfKey(read.selection().getFirstKey());
             case Request.Describe describe -> ranges.getShardOfToken(describe.token());
             case Request.Revoke revoke -> ranges.getShardOfToken(revoke.token());
+            case Request.Index(IndexRequest.PredictEntries predict) ->
+                ranges.getShardOfKey(predict.operation().key());
+            case Request.Index(IndexRequest.MeasureCollection measure) -> ranges.getShardOfKey(measure.itemKey());
             default -> NO_OWNER;
         };
     }

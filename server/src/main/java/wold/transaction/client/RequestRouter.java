@@ -550,6 +550,7 @@ public final class RequestRouter {
                     Request.FinishSplit _,
                     Request.Read _,
                     Request.EstimateSize _,
+                    Request.Index _,
                     Request.Collect _,
                     Request.CollectFinalVote _,
                     Request.Inspect _,

@@ -12,6 +12,7 @@ import wold.runtime.KeyRange;
 import wold.time.TimerWheel;
 import wold.transaction.changelog.StreamShards;
 import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.IndexRequest;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Request;
@@ -182,6 +183,15 @@ public final class RoutedDatabase implements Database {
     @Override
     public void resetDateFloor(long signedSeconds, int shard, Consumer<Result> callback) {
         sendBroadcast(shard, new Request.ResetDateFloor(signedSeconds), callback);
+    }
+
+    @Override
+    public void sendIndexRequest(IndexRequest request, int shard, Consumer<Result> callback) {
+        if (request.listOperations().isEmpty()) {
+            sendBroadcast(shard, new Request.Index(request), callback);
+        } else {
+            sendRequest(shard, new Request.Index(request), callback);
+        }
     }
 
     @Override

@@ -10,10 +10,12 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.ledger.RecordOrigin;
+import wold.load.Refusal;
 import wold.runtime.Invariants;
 import wold.time.TimestampClock;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
+import wold.transaction.protocol.EntryPlan;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.OperationList;
 import wold.transaction.protocol.Outcome;
@@ -88,6 +90,10 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     final int[] operationShards;
     private final long[] keyLocators;
+
+    /** Null unless some operations change global index entries. */
+    final @Nullable EntryPlan entryPlan;
+
     private final long originWord;
     private final Consumer<Attempt> check;
     /** The request that started the attempt, until it is answered. */
@@ -127,8 +133,9 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     int slotDelayMillis;
     /** The charge for its operations and the items in its outcome, until it is decided. */
     int reservedBytes;
-    /** Whether it was aborted because the memory budget was exhausted. */
-    boolean isThrottled;
+    /** Null unless it was aborted for a lack of memory or disk space. */
+    @Nullable
+    Refusal refusal;
 
     Attempt(ShardLeader leader, Position id, Command.Begin begin, long startMillis, Consumer<Attempt> check) {
 
@@ -142,6 +149,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         payloadLow = begin.payload().low();
         operationShards = begin.operationShards();
         keyLocators = begin.keyLocators();
+        entryPlan = begin.entryPlan();
         originWord = begin.origin().word();
         this.startMillis = startMillis;
         voteTimerStartMillis = startMillis;
@@ -206,7 +214,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     /** Reads fields from every cache line of this object. */
     long prefetchFields() {
-        return hash + term + payloadLow + (isThrottled ? 1 : 0);
+        return hash + term + payloadLow + (refusal == null ? 0 : 1);
     }
 
     /** Reads up to three parts, without a loop whose mispredicted exit would keep the cache misses from overlapping. */
@@ -469,20 +477,31 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         if (rejected) {
             var cancelled = new Result.Cancelled(mergeReasons(), -1);
             // The id of a dropped table may come from an outdated catalog, which must not decide the token.
-            return cancelled.hasDeletedTable() ? new Outcome.Abandoned(getId()) : new Outcome.Final(cancelled);
+            return cancelled.hasDeletedTable() || cancelled.hasCode(Reason.Code.STALE_ENTRIES)
+                    ? new Outcome.Abandoned(getId())
+                    : new Outcome.Final(cancelled);
         }
-        Outcome commit =
-                hasUnits ? new Outcome.Final(new Result.Committed(mergeWriteUnits())) : Outcome.Final.COMMITTED;
-        return isReleased() ? new Outcome.Abandoned(getId()) : commit;
+        if (isReleased()) {
+            return new Outcome.Abandoned(getId());
+        }
+        if (entryPlan != null && entryPlan.plainResult() != null) {
+            return new Outcome.Final(entryPlan.plainResult());
+        }
+        return hasUnits ? new Outcome.Final(new Result.Committed(mergeWriteUnits())) : Outcome.Final.COMMITTED;
     }
 
     private List<Integer> mergeWriteUnits() {
         List<Integer> units = new ArrayList<>();
         int[] nextIndexes = new int[parts.length];
-        for (int shard : operationShards) {
-            int partIndex = findPartIndex(shard);
+        int actionCount = operationShards.length
+                - (entryPlan == null ? 0 : entryPlan.actionIndexes().size());
+        for (int actionIndex = 0; actionIndex < actionCount; actionIndex++) {
+            int partIndex = findPartIndex(operationShards[actionIndex]);
             List<Integer> partUnits = parts[partIndex].writeUnits;
             units.add(partUnits.isEmpty() ? 1 : partUnits.get(nextIndexes[partIndex]++));
+        }
+        for (int partIndex = 0; partIndex < parts.length; partIndex++) {
+            parts[partIndex].writeUnits.stream().skip(nextIndexes[partIndex]).forEach(units::add);
         }
         return units;
     }
@@ -531,9 +550,13 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         for (int shard : operationShards) {
             int partIndex = findPartIndex(shard);
             List<Reason> partReasons = parts[partIndex].reasons;
-            Reason reason = partReasons.isEmpty() ? Reason.NONE : partReasons.get(nextReasonIndexes[partIndex]++);
-            boolean keepsLocator = keyLocators.length > 0 && reason.code() != Reason.Code.NONE;
-            reasons.add(keepsLocator ? reason.withKeyLocator(keyLocators[reasons.size()]) : reason);
+            reasons.add(partReasons.isEmpty() ? Reason.NONE : partReasons.get(nextReasonIndexes[partIndex]++));
+        }
+        reasons = entryPlan == null ? reasons : entryPlan.foldReasons(reasons);
+        for (int actionIndex = 0; actionIndex < keyLocators.length; actionIndex++) {
+            if (reasons.get(actionIndex).code() != Reason.Code.NONE) {
+                reasons.set(actionIndex, reasons.get(actionIndex).withKeyLocator(keyLocators[actionIndex]));
+            }
         }
         return reasons;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
+import wold.load.Refusal;
 import wold.routing.Router;
 import wold.runtime.LoopContext;
 import wold.time.TimerWheel;
@@ -19,6 +20,7 @@ import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.replica.TailTokens;
 import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
 
@@ -84,6 +86,7 @@ public final class AttemptDecider {
         }
         if (!part.reasons.isEmpty() && attempt.mayReleaseOn(report.durable())) {
             releaseAttempt(attempt);
+            prepares.endEntryWaits(attempt);
         }
         if (attempt.hasAllDurableVotes()) {
             attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
@@ -112,7 +115,7 @@ public final class AttemptDecider {
                 needsAdmission && attempt.mayTimeOut() && admission.checkWriteMemory(expectedBytes) != null;
         attempt.setReservedBytes(memory, reservedBytes);
         if (lacksMemory) {
-            attempt.isThrottled = true;
+            attempt.refusal = Refusal.WRITE_MEMORY;
             handleTimeout(attempt);
             return;
         }
@@ -264,12 +267,18 @@ public final class AttemptDecider {
         attempt.answerInspections();
         if (attempt.outcome instanceof Outcome.Final(Result result)) {
             replyToCallers(attempt, result);
-        } else if (attempt.isThrottled) {
+        } else if (attempt.refusal != null && attempt.entryPlan != null && attempt.entryPlan.plainResult() != null) {
+            // The record of an abandoned plain write leaves its ledger key free.
+            replyToCallers(attempt, new Result.Refused(attempt.refusal));
+        } else if (attempt.refusal != null) {
             // The token is bound to its payload now, which Refused would deny. The client resends it after a backoff.
             replyToCallers(attempt, new Result.InProgress());
         } else {
             reportDeletedTable(attempt);
-            requestRetries(attempt);
+            // A plain write without a request id has had no other transmission, and is resent only if it started
+            // nothing.
+            boolean hasToken = !attempt.getPayload().equals(TailTokens.NO_PAYLOAD);
+            attempt.answerCallers(caller -> attempt.leader.requestRetry(caller, hasToken));
         }
     }
 

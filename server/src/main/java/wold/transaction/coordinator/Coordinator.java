@@ -1,5 +1,6 @@
 package wold.transaction.coordinator;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
+import wold.load.Refusal;
 import wold.routing.Router;
 import wold.runtime.LoopContext;
 import wold.time.TimerWheel;
@@ -15,8 +17,10 @@ import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.loop.NodeHooks;
 import wold.transaction.loop.ResendPolicy;
+import wold.transaction.participant.PlainAttempts;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
+import wold.transaction.protocol.EntryPlan;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.OperationList;
 import wold.transaction.protocol.Outcome;
@@ -32,7 +36,7 @@ import wold.transaction.support.TransactionSettings;
  * A leader's role as the owner of tokens. It starts attempts, recovers those of its predecessors, and runs their timers.
  * An attempt then passes {@link PrepareSender}, {@link AttemptDecider} and {@link AttemptFinisher}.
  */
-public final class Coordinator {
+public final class Coordinator implements PlainAttempts.Starter {
     private static final int FIRST_CHECK_MILLIS = 100;
     private static final int UNDECIDED_CHECK_MILLIS = 30;
     private static final int MAX_VOTE_TIMEOUT_MILLIS = 90_000;
@@ -138,11 +142,39 @@ public final class Coordinator {
         });
     }
 
-    void startAttempt(
+    @Override
+    public boolean hasUnrecordedAttempt(ShardLeader leader, Digest ledgerKey) {
+        Attempt attempt = findAttempt(leader, ledgerKey);
+        return attempt != null && (attempt.outcome == null || !leader.isApplied(attempt.decisionIndex));
+    }
+
+    @Override
+    public Message.Prepare startPlainAttempt(
+            ShardLeader leader,
+            Caller caller,
+            Request.Submit submit,
+            EntryPlan plan,
+            @Nullable Position abandonedAttempt,
+            int ownBytes) {
+        var operations = (OperationList) submit.operations();
+        int[] operationShards = new int[operations.size()];
+        Arrays.setAll(operationShards, index -> router.getRanges().getShardOfPrefix(operations.getKeyPrefix(index)));
+        // The attempt of an expired record can still wait for its End.
+        forgetAbandonedAttempt(leader, submit.token());
+        Attempt attempt = startAttempt(leader, caller, submit, operations, plan, operationShards, abandonedAttempt);
+        Part part = attempt.getPart(leader.shard);
+        part.allowedBytes =
+                ownBytes > memory.getSmallWriteBytes() ? Math.min(ownBytes, RequestMemory.MAX_TRANSACTION_BYTES) : 0;
+        return PrepareSender.createPrepare(attempt, part, Message.Prepare.Kind.MUST_VOTE);
+    }
+
+    @CanIgnoreReturnValue
+    Attempt startAttempt(
             ShardLeader leader,
             Caller caller,
             Request.Submit submit,
             OperationList operations,
+            @Nullable EntryPlan plan,
             int[] operationShards,
             @Nullable Position abandonedAttempt) {
         if (abandonedAttempt != null) {
@@ -153,7 +185,8 @@ public final class Coordinator {
                 submit.payload(),
                 operationShards,
                 submit.keyLocators(),
-                submit.resendContext().createOrigin(leader.snapshot.getLastCutEpoch()));
+                submit.resendContext().createOrigin(leader.snapshot.getLastCutEpoch()),
+                plan);
         Attempt attempt = addAttempt(leader, leader.getPosition(leader.appendCommand(begin, true)), begin);
         attempt.operations = operations;
         attempt.setReservedBytes(memory, operations.getByteCount());
@@ -164,6 +197,7 @@ public final class Coordinator {
         admission.addUndecided(1);
         prepares.sendFirstPrepares(attempt, operations);
         context.reachFaultPoint("coordinator.afterBeginAppended");
+        return attempt;
     }
 
     /**
@@ -224,7 +258,7 @@ public final class Coordinator {
             case Message.SpaceRefusal refusal -> {
                 admission.recordFullShard(refusal.participantShard());
                 if (attempt != null && attempt.mayTimeOut()) {
-                    attempt.isThrottled = true;
+                    attempt.refusal = Refusal.DISK_FULL;
                     decider.handleTimeout(attempt);
                 }
             }
@@ -252,6 +286,9 @@ public final class Coordinator {
     private Attempt addAttempt(ShardLeader leader, Position id, Command.Begin begin) {
         var attempt = new Attempt(leader, id, begin, timers.getNowMillis(), check);
         attempts.addAttempt(attempt, begin.token());
+        if (begin.entryPlan() != null && begin.entryPlan().plainResult() != null) {
+            leader.hasPlainAttempt = true;
+        }
         attempt.timerId = timers.scheduleTask(FIRST_CHECK_MILLIS, attempt);
         return attempt;
     }

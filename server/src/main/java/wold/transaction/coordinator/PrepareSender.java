@@ -53,6 +53,16 @@ public final class PrepareSender {
         sendLaterPrepare(attempt, part);
     }
 
+    /** A Prepare of a released attempt does not wait for the mark of an index entry, so a copy ends the wait of the first. */
+    void endEntryWaits(Attempt attempt) {
+        for (int index = 0; attempt.entryPlan != null && index < attempt.parts.length; index++) {
+            Part part = attempt.parts[index];
+            if (part.voteIndex == 0 && !attempt.isPrepareWithheld(part)) {
+                sendLaterPrepare(attempt, part);
+            }
+        }
+    }
+
     void handleDelegationRequest(Attempt attempt, Message.DelegationRequest request) {
         Part part = attempt.getPart(request.participantShard());
         LastAgent agent = attempt.lastAgent;
@@ -145,6 +155,10 @@ public final class PrepareSender {
     }
 
     private void sendPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind) {
+        part.sendMessage(sender, timers, createPrepare(attempt, part, kind));
+    }
+
+    static Message.Prepare createPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind) {
         LastAgent agent = attempt.lastAgent;
         boolean isAgent = agent != null && part.equals(agent.part);
         // A last agent that has voted on a copy of its first Prepare gets no final one.
@@ -158,24 +172,21 @@ public final class PrepareSender {
                         attempt.getTimestamp(),
                         attempt.getRecordCount() - part.recordCount)
                 : null;
-        part.sendMessage(
-                sender,
-                timers,
-                new Message.Prepare(
-                        attempt.getId(),
-                        attempt.getOperations(part),
-                        attempt.abandonedAttempt,
-                        attempt.isReleased(),
-                        attempt.reportsTentative || part.hot,
-                        part.voteIndex != 0,
-                        attempt.firstCaller != null && attempt.leader.canUseNotice(attempt.firstCaller)
-                                ? attempt.firstCaller.nodeId()
-                                : PeerStatus.NO_NODE,
-                        attempt.retryLatencyMillis,
-                        (int) attempt.getPayload().low(),
-                        mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
-                        delegation == null ? part.allowedBytes : getFinalAllowance(attempt, part),
-                        delegation));
+        return new Message.Prepare(
+                attempt.getId(),
+                attempt.getOperations(part),
+                attempt.abandonedAttempt,
+                attempt.isReleased(),
+                attempt.reportsTentative || part.hot,
+                part.voteIndex != 0,
+                attempt.firstCaller != null && attempt.leader.canUseNotice(attempt.firstCaller)
+                        ? attempt.firstCaller.nodeId()
+                        : PeerStatus.NO_NODE,
+                attempt.retryLatencyMillis,
+                (int) attempt.getPayload().low(),
+                mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
+                delegation == null ? part.allowedBytes : getFinalAllowance(attempt, part),
+                delegation);
     }
 
     /** The other votes are cast, so the last agent's items, which can grow with each commit, get the rest of the limit. */

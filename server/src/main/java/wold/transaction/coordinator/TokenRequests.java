@@ -37,6 +37,7 @@ public final class TokenRequests {
     private final ByteWriter scratch;
     private final TailTokens tokens;
     private final Coordinator coordinator;
+    private final EntryPredictor predictor;
 
     public TokenRequests(
             Router router,
@@ -45,7 +46,9 @@ public final class TokenRequests {
             RequestMemory memory,
             ByteWriter scratch,
             TailTokens tokens,
-            Coordinator coordinator) {
+            Coordinator coordinator,
+            EntryPredictor predictor) {
+        this.predictor = predictor;
         this.router = router;
         this.timers = timers;
         this.admission = admission;
@@ -56,6 +59,11 @@ public final class TokenRequests {
     }
 
     public void handleSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
+        handleSubmit(leader, caller, submit, null);
+    }
+
+    private void handleSubmit(
+            ShardLeader leader, Caller caller, Request.Submit submit, EntryPredictor.@Nullable Prediction prediction) {
         if (leader.refuseForeignToken(caller, submit.token())) {
             return;
         }
@@ -64,7 +72,7 @@ public final class TokenRequests {
             if (!hasPayload(submit, attempt.getPayload())) {
                 leader.replyAfterCommit(caller, new Result.Mismatch());
             } else if (attempt.isAbandoned()) {
-                startAttempt(leader, caller, submit, attempt.getId());
+                startAttempt(leader, caller, submit, prediction, attempt.getId());
             } else {
                 joinAttempt(attempt, caller, submit.resendContext(), submit.operations());
             }
@@ -72,12 +80,12 @@ public final class TokenRequests {
         }
         LedgerEntry entry = tokens.findEntry(leader, submit.token());
         if (LedgerEntry.needsLoad(entry)) {
-            tokens.loadEntry(leader, caller, submit.token(), () -> resumeSubmit(leader, caller, submit));
+            tokens.loadEntry(leader, caller, submit.token(), () -> resumeSubmit(leader, caller, submit, prediction));
             return;
         }
 
         if (entry == null) {
-            startAttempt(leader, caller, submit, null);
+            startAttempt(leader, caller, submit, prediction, null);
             return;
         }
         Outcome outcome = decodeInlineOutcome(entry);
@@ -90,7 +98,7 @@ public final class TokenRequests {
             return;
         }
         if (outcome instanceof Outcome.Abandoned(Position abandonedAttempt)) {
-            startAttempt(leader, caller, submit, abandonedAttempt);
+            startAttempt(leader, caller, submit, prediction, abandonedAttempt);
         } else {
             tokens.replayEntry(
                     leader,
@@ -230,7 +238,11 @@ public final class TokenRequests {
     }
 
     private void startAttempt(
-            ShardLeader leader, Caller caller, Request.Submit submit, @Nullable Position abandonedAttempt) {
+            ShardLeader leader,
+            Caller caller,
+            Request.Submit submit,
+            EntryPredictor.@Nullable Prediction prediction,
+            @Nullable Position abandonedAttempt) {
         if (!submit.rejection().isEmpty()) {
             recordCancellation(
                     leader,
@@ -258,10 +270,16 @@ public final class TokenRequests {
         if (leader.dateLimit.refuseDate(caller, submit.resendContext().signedSeconds())) {
             return;
         }
-        OperationList operations = OperationList.encodeOperations(submit.operations(), scratch);
+        OperationList operations = prediction == null
+                ? OperationList.encodeOperations(submit.operations(), scratch)
+                : prediction.operations();
         Refusal memoryRefusal = admission.checkWriteMemory(operations.getByteCount());
         if (memoryRefusal != null) {
             leader.sendReply(caller, new Result.Refused(memoryRefusal));
+            return;
+        }
+        if (prediction == null && operations.hasIndexes()) {
+            predictEntries(leader, caller, submit, operations, abandonedAttempt);
             return;
         }
         int[] operationShards = new int[operations.size()];
@@ -276,9 +294,46 @@ public final class TokenRequests {
         long costNanos = AdmissionQueue.estimateCostNanos(operations.size(), operations.getEncodedLength());
         switch (admission.admitWrite(caller, costNanos)) {
             case START ->
-                coordinator.startAttempt(leader, caller, submit, operations, operationShards, abandonedAttempt);
-            case WAIT -> admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit));
+                coordinator.startAttempt(
+                        leader,
+                        caller,
+                        submit,
+                        operations,
+                        prediction == null ? null : prediction.plan(),
+                        operationShards,
+                        abandonedAttempt);
+            case WAIT -> admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit, prediction));
             case REFUSE -> {}
+        }
+    }
+
+    private void predictEntries(
+            ShardLeader leader,
+            Caller caller,
+            Request.Submit submit,
+            OperationList operations,
+            @Nullable Position abandonedAttempt) {
+        EntryPredictor.Prediction prediction = predictor.predictEntries(
+                operations,
+                abandonedAttempt != null,
+                predicted -> resumeSubmit(leader, caller, submit, predicted),
+                failure -> {
+                    if (failure instanceof Result.Cancelled cancelled) {
+                        var rejection = new Request.Submit(
+                                submit.token(),
+                                submit.payload(),
+                                submit.operations(),
+                                new long[0],
+                                cancelled.reasons(),
+                                0,
+                                submit.resendContext());
+                        resumeSubmit(leader, caller, rejection, null);
+                    } else {
+                        leader.sendReply(caller, failure);
+                    }
+                });
+        if (prediction != null) {
+            startAttempt(leader, caller, submit, prediction, abandonedAttempt);
         }
     }
 
@@ -289,15 +344,16 @@ public final class TokenRequests {
         timers.scheduleTask(LEADERLESS_POLL_MILLIS, () -> {
             memory.releaseWrite(submitBytes);
             admission.addPostponed(-1);
-            resumeSubmit(leader, caller, submit);
+            resumeSubmit(leader, caller, submit, null);
         });
     }
 
-    private void resumeSubmit(ShardLeader leader, Caller caller, Request.Submit submit) {
+    private void resumeSubmit(
+            ShardLeader leader, Caller caller, Request.Submit submit, EntryPredictor.@Nullable Prediction prediction) {
         if (!leader.isServing()) {
             leader.requestRetry(caller, false);
-        } else if (timers.getNowMillis() < caller.deadlineMillis()) {
-            handleSubmit(leader, caller, submit);
+        } else if (timers.getNowMillis() < caller.deadlineMillis() && !leader.refuseOldMap(caller)) {
+            handleSubmit(leader, caller, submit, prediction);
         }
     }
 }

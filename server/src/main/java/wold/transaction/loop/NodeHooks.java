@@ -2,6 +2,7 @@ package wold.transaction.loop;
 
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 
 /** What the commit protocol needs from the layers above it, which are created later and set these fields. */
@@ -14,6 +15,9 @@ public final class NodeHooks {
     public LongUnaryOperator medianWallMillis = _ -> 0;
     /** Fetches the current range table for the router, after a shard has refused what it does not own. */
     public Runnable refreshRanges = () -> {};
+
+    /** Returns whether the map has rebuilt the global indexes since the recovery of a generation, and otherwise requests that. */
+    public IntPredicate requestIndexRebuild = _ -> true;
 
     public boolean hasRelays;
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
 import wold.item.Items;
+import wold.item.KeyLayout;
 import wold.runtime.ShardStore;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
@@ -60,11 +61,13 @@ final class CapacityMeter {
     /** Adds the units to the changes of a yes vote's {@code effects}, and returns them as {@link Vote#writeUnits}. */
     List<Integer> addUnits(List<WriteSet.Effect> effects) {
         List<ItemChange> changes = new ArrayList<>();
-        for (int index = 0; index < oldItemUnits.length; index++) {
+        for (int index = 0; index < effects.size(); index++) {
             WriteSet.Effect effect = effects.get(index);
             ItemChange change = Objects.requireNonNull(effect.change());
-            int units = Math.max(oldItemUnits[index], Items.getWriteUnits(change.value()));
-            changes.add(change.withWriteUnits(units));
+            int units = Math.max(
+                    index < oldItemUnits.length ? oldItemUnits[index] : Items.getWriteUnits(effect.oldItem()),
+                    Items.getWriteUnits(change.value()));
+            changes.add(change.withWriteUnits(KeyLayout.isIndexEntry(change.key()) ? units + 1 : units));
             effects.set(
                     index, new WriteSet.Effect(changes.getLast(), effect.reason(), effect.oldItem(), effect.keyHash()));
         }

@@ -71,7 +71,7 @@ public final class HotItemPolicy {
 
         for (Operation operation : prepare.operations()) {
             Contention hotItem = contention.findHotItem(operation.key());
-            if (hotItem != null && conflictModes.isPipelined(operation.key())) {
+            if (hotItem != null && isPipelined(operation)) {
                 weight = Math.max(weight, hotItem.pipelined.countRequest(WritePrograms.isWrite(operation.program())));
             }
         }
@@ -116,7 +116,7 @@ public final class HotItemPolicy {
         List<Operation> operations = prepare.operations();
         for (int index = 0; prepare.kind() == Message.Prepare.Kind.FIRST && index < operations.size(); index++) {
             byte[] key = operations.get(index).key();
-            if (contention.findHotItem(key) != null && !conflictModes.isPipelined(key)) {
+            if (contention.findHotItem(key) != null && !isPipelined(operations.get(index))) {
                 return operations.get(index);
             }
         }
@@ -182,9 +182,9 @@ public final class HotItemPolicy {
         // A reservation rejects an operation without a mark.
         Mark mark = items.findConflictingMark(leader, operation);
         long markNanos = mark == null ? markClock.getNanos() : mark.createdNanos;
-        boolean needsSlot = !conflictModes.isPipelined(operation.key());
-        if (!needsSlot && WritePrograms.isWrite(operation.program())) {
-            needsSlot = writer.marksPipelinedItems;
+        boolean needsSlot = !isPipelined(operation);
+        if (conflictModes.isPipelined(operation.key()) && WritePrograms.isWrite(operation.program())) {
+            needsSlot |= writer.marksPipelinedItems;
             if (items.hasSharedMark(leader, operation.key())) {
                 contention.reserveForWriter(key, writer.retryLatencyMillis);
                 context.reachFaultPoint("participant.afterReservation");
@@ -194,6 +194,11 @@ public final class HotItemPolicy {
                 ? contention.assignSlot(
                         key, markNanos, writer.retryLatencyMillis, writer.id, writer.deferralMillis, writer.hotItem)
                 : contention.planRetryAfterMark(key, markNanos);
+    }
+
+    /** A write that changes a global index takes the exclusive path in any table. */
+    private boolean isPipelined(Operation operation) {
+        return conflictModes.isPipelined(operation.key()) && operation.entryDigest() == 0;
     }
 
     /** A writer that overlaps another on an item of an exclusive table is rejected at once, not one round trip later. */

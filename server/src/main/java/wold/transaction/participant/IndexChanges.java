@@ -3,57 +3,119 @@ package wold.transaction.participant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
+import wold.item.Digest;
 import wold.item.IndexCodec;
 import wold.item.IndexSchema;
+import wold.item.Items;
 import wold.item.KeyLayout;
-import wold.transaction.protocol.ItemChange;
+import wold.item.ValidationException;
+import wold.transaction.protocol.EntryWrite;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.support.RequestMemory;
 
-/**
- * Derives the changes of local index entries from the change of their item. An entry's key identifies its item, so only the writer that holds the item can
- * change or mark the entry.
- */
-final class IndexChanges {
+/** Derives the changes of index entries from the change of their item. */
+public final class IndexChanges {
     private static final int CACHE_SLOT_COUNT = 256;
+
+    /** At least one of the values is present. */
+    record EntryChange(IndexSchema index, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
+        int getWriteUnits() {
+            return Math.max(Items.getWriteUnits(oldValue), Items.getWriteUnits(newValue));
+        }
+    }
 
     private record CachedIndexes(byte[] encoded, List<IndexSchema> indexes) {}
 
     /** Indexed by the low bits of the table id. */
     private final @Nullable CachedIndexes[] cache = new CachedIndexes[CACHE_SLOT_COUNT];
 
-    /** Omits the entries that stay the same. Throws {@link wold.item.ValidationException} if {@code newItem} does not fit an index. */
-    List<ItemChange> computeChanges(Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+    private final ByteWriter scratch = new ByteWriter(256);
+
+    /** Returns the indexes that {@code operation} carries. */
+    public List<IndexSchema> listIndexes(Operation operation) {
         if (operation.indexes() == null) {
             return List.of();
         }
-        List<ItemChange> changes = new ArrayList<>();
-        for (IndexSchema index : decodeIndexes(KeyLayout.getTableId(operation.key()), operation.indexes())) {
+        int slot = KeyLayout.getTableId(operation.key()) % CACHE_SLOT_COUNT;
+        CachedIndexes cached = cache[slot];
+        if (cached == null || !Arrays.equals(cached.encoded(), operation.indexes())) {
+            cached = new CachedIndexes(operation.indexes(), IndexCodec.decodeIndexes(operation.indexes()));
+            cache[slot] = cached;
+        }
+        return cached.indexes();
+    }
+
+    /** Returns the operations on global entries for a change of an item, or none if that is invalid. */
+    public List<Operation> predictEntries(Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+        try {
+            return createGlobalOperations(computeChanges(operation, oldItem, newItem));
+        } catch (ValidationException _) {
+            return List.of();
+        }
+    }
+
+    /** Returns the {@link Operation#entryDigest} of {@code entries}. It also covers {@code returnedItem}, on which a plain write's result depends. */
+    public long computeDigest(List<Operation> entries, byte @Nullable [] returnedItem) {
+        if (entries.isEmpty()) {
+            return 0;
+        }
+        scratch.truncate(0).writeNullableBytes(returnedItem);
+        for (Operation entry : entries) {
+            scratch.writeBytes(entry.key()).writeBytes(entry.program());
+        }
+        return Digest.compute(scratch.getArray(), 0, scratch.getLength()).high() | 1;
+    }
+
+    /** Omits the entries that stay the same. Throws {@link ValidationException} if {@code newItem} does not fit an index. */
+    List<EntryChange> computeChanges(Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+        List<EntryChange> changes = new ArrayList<>();
+        int byteCount = 0;
+        for (IndexSchema index : listIndexes(operation)) {
+            if (!index.getDefinition().status().isMaintained()) {
+                continue;
+            }
             if (newItem != null) {
-                index.checkItem(newItem);
+                index.checkChange(oldItem, newItem);
             }
             byte[] oldKey = index.findEntryKey(oldItem);
             byte[] newKey = index.findEntryKey(newItem);
-            boolean keepsKey = Arrays.equals(oldKey, newKey);
-            if (oldKey != null && !keepsKey) {
-                changes.add(new ItemChange(oldKey, true, null));
+            byte[] oldValue = oldItem == null || oldKey == null ? null : index.projectItem(oldItem);
+            if (oldKey != null && !Arrays.equals(oldKey, newKey)) {
+                changes.add(new EntryChange(index, oldKey, oldValue, null));
+                byteCount += oldKey.length;
+                oldValue = null;
             }
-            if (newItem != null && newKey != null) {
-                byte[] entry = index.projectItem(newItem);
-                if (!keepsKey || oldItem == null || !Arrays.equals(entry, index.projectItem(oldItem))) {
-                    changes.add(new ItemChange(newKey, true, entry));
-                }
+            byte[] newValue = newItem == null || newKey == null ? null : index.projectItem(newItem);
+            if (newKey != null && !Arrays.equals(oldValue, newValue)) {
+                changes.add(new EntryChange(index, newKey, oldValue, newValue));
+                byteCount += newKey.length + PayloadSizes.getItemBytes(newValue);
+            }
+            if (byteCount > RequestMemory.MAX_TRANSACTION_BYTES) {
+                throw new ValidationException(RequestMemory.TRANSACTION_TOO_LARGE);
             }
         }
         return changes;
     }
 
-    private List<IndexSchema> decodeIndexes(int tableId, byte[] encoded) {
-        CachedIndexes cached = cache[tableId % CACHE_SLOT_COUNT];
-        if (cached == null || !Arrays.equals(cached.encoded(), encoded)) {
-            cached = new CachedIndexes(encoded, IndexCodec.decodeIndexes(encoded));
-            cache[tableId % CACHE_SLOT_COUNT] = cached;
+    List<Operation> createGlobalOperations(List<EntryChange> changes) {
+        List<Operation> operations = new ArrayList<>(changes.size());
+        for (EntryChange change : changes) {
+            if (change.index.getDefinition().isGlobal()) {
+                byte[] item = Objects.requireNonNull(change.newValue == null ? change.oldValue : change.newValue);
+                operations.add(new Operation(
+                        change.key,
+                        EntryWrite.create(
+                                        change.index,
+                                        item,
+                                        change.newValue,
+                                        change.oldValue != null && change.newValue != null)
+                                .encode(1, scratch)));
+            }
         }
-        return cached.indexes();
+        return operations;
     }
 }

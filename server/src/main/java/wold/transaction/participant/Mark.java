@@ -32,6 +32,8 @@ public sealed class Mark permits Vote {
     /** Whether it answers a final Prepare, and so belongs to the budget of final votes. */
     boolean isFinal;
 
+    boolean hasGlobalEntry;
+
     private @Nullable List<Runnable> readers;
 
     Mark(ShardLeader leader, long index, long createdNanos) {

@@ -28,7 +28,7 @@ import wold.transaction.replica.ShardLeader;
 import wold.transaction.replica.TailTokens;
 import wold.transaction.support.RequestMemory;
 
-/** Writes one item in one log entry, without a mark. */
+/** Writes one item in one log entry, without a mark. A write that changes a global index continues in {@link PlainAttempts}. */
 public final class PlainWriter {
 
     /** No cancellation, because it is not recorded: another transmission with the same request id can apply. */
@@ -44,6 +44,7 @@ public final class PlainWriter {
     private final TailTokens tokens;
     private final HotItemPolicy hotItems;
     private final OutcomeQueries outcomeQueries;
+    private final PlainAttempts attempts;
     private final WriteEvaluator evaluator = new WriteEvaluator();
 
     public PlainWriter(
@@ -56,7 +57,9 @@ public final class PlainWriter {
             TailTokens tokens,
             WriteSetEvaluator writeSets,
             HotItemPolicy hotItems,
-            OutcomeQueries outcomeQueries) {
+            OutcomeQueries outcomeQueries,
+            PlainAttempts attempts) {
+        this.attempts = attempts;
         this.context = context;
         this.router = router;
         this.admission = admission;
@@ -115,12 +118,16 @@ public final class PlainWriter {
         Digest freeKey = null;
         if (id != null) {
             for (Digest key : id.listLedgerKeys(payload).reversed()) {
+                if (leader.hasPlainAttempt
+                        && attempts.awaitRecord(leader, caller, write, key, () -> resumeWrite(leader, caller, write))) {
+                    return;
+                }
                 LedgerEntry entry = tokens.findEntry(leader, key);
                 if (LedgerEntry.needsLoad(entry)) {
                     tokens.loadEntry(leader, caller, key, () -> resumeWrite(leader, caller, write));
                     return;
                 }
-                if (entry == null) {
+                if (entry == null || PlainAttempts.findAbandonedAttempt(entry) != null) {
                     freeKey = key;
                 } else if (id.matchesEntry(payload, entry.payload())) {
                     Digest firstAttemptPayload = entry.payload();
@@ -172,7 +179,7 @@ public final class PlainWriter {
         if (refuseWithoutMemory(leader, caller, writeSets.getKnownBytes(leader, operation))) {
             return;
         }
-        WriteSet writeSet = writeSets.evaluateOperations(leader, List.of(operation));
+        WriteSet writeSet = writeSets.evaluateOperations(leader, List.of(operation), false);
         if (writeSet.status == WriteSet.Status.ITEM_MISSING) {
             items.loadItems(
                     leader,
@@ -183,11 +190,12 @@ public final class PlainWriter {
         }
         WriteSet.Effect effect = writeSet.effects.getFirst();
         boolean isWaiting = effect.reason().code() == Reason.Code.CONFLICT
-                && outcomeQueries.queryConflict(
-                        leader,
-                        List.of(operation),
-                        router.getSiteDelayNanos(caller.nodeId()),
-                        () -> resumeWrite(leader, caller, write));
+                && (attempts.awaitPlainWrite(leader, caller, operation, () -> resumeWrite(leader, caller, write))
+                        || outcomeQueries.queryConflict(
+                                leader,
+                                List.of(operation),
+                                router.getSiteDelayNanos(caller.nodeId()),
+                                () -> resumeWrite(leader, caller, write)));
         if (!isWaiting
                 && !refuseWithoutMemory(
                         leader, caller, operation.key().length + Math.max(writeSet.itemBytes, writeSet.imageBytes))) {
@@ -213,15 +221,8 @@ public final class PlainWriter {
 
     /** Replies after the pending votes on the table are resolved, so that no transaction with the table follows its deletion. */
     private static void replyAfterPendingVotes(ShardLeader leader, Caller caller, int tableId) {
-        List<Mark> marks = ItemMarks.listPendingMarks(leader.marks, tableId);
-        int[] remainingCount = {marks.size() + 1};
-        Runnable countDown = () -> {
-            if (--remainingCount[0] == 0 && leader.isServing()) {
-                leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
-            }
-        };
-        marks.forEach(mark -> mark.addReader(countDown));
-        countDown.run();
+        TailItems.awaitPendingVotes(
+                leader, tableId, () -> leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result()));
     }
 
     public void handleFenceMap(ShardLeader leader, Caller caller, long minMapVersion) {
@@ -321,17 +322,21 @@ public final class PlainWriter {
             leader.sendReply(caller, THROTTLED);
             return;
         }
-        writeSets.appendBeforeImages(leader, List.of(write.operation()), writeSet);
         ItemChange change = effect.change();
         Result result = change == null
                 ? new Result.Cancelled(List.of(effect.reason()), -1)
-                : createResult(write.operation().program(), effect.oldItem(), change.value());
-        if (ledgerKey != null
-                && result instanceof Result.Written(byte[] oldItem, byte[] newItem, var _)
+                : createResult(write.operation(), effect, change.value());
+        if ((ledgerKey != null || !writeSet.globalEntries.isEmpty())
+                && result instanceof Result.Written(byte[] oldItem, byte[] newItem, var _, var _)
                 && !admission.canRecordItem(oldItem != null ? oldItem : newItem)) {
             leader.sendReply(caller, THROTTLED);
             return;
         }
+        if (result instanceof Result.Written written && !writeSet.globalEntries.isEmpty()) {
+            attempts.startAttempt(leader, caller, write, ledgerKey, payload, writeSet, written);
+            return;
+        }
+        writeSets.appendBeforeImages(leader, List.of(write.operation()), writeSet);
         byte[] changes = change == null
                 ? ItemChange.NO_CHANGES
                 : writeSet.writeChanges(scratch.truncate(0)).toByteArray();
@@ -360,12 +365,15 @@ public final class PlainWriter {
         context.reachFaultPoint("writer.afterWriteAppended");
     }
 
-    private Result createResult(byte[] program, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+    private Result createResult(Operation operation, WriteSet.Effect effect, byte @Nullable [] newItem) {
+        byte[] program = operation.program();
+        byte[] oldItem = effect.oldItem();
+        List<Integer> indexUnits = writeSets.listIndexUnits(operation, effect);
         byte[] attributes = evaluator.selectReturnValues(program, oldItem, newItem);
         int writeUnits = WritePrograms.getWriteUnits(program, oldItem, newItem);
         return WritePrograms.returnsOldItem(program)
-                ? new Result.Written(attributes, null, writeUnits)
-                : new Result.Written(null, attributes, writeUnits);
+                ? new Result.Written(attributes, null, writeUnits, indexUnits)
+                : new Result.Written(null, attributes, writeUnits, indexUnits);
     }
 
     /** {@code tableId} replaces that of the key, which differs between the tables of one name. */

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
+import wold.item.KeyLayout;
 import wold.runtime.ByteBudget;
 import wold.runtime.Invariants;
 import wold.runtime.KeyRange;
@@ -74,8 +75,7 @@ public final class TailItems {
     }
 
     /** Returns the mark that makes {@code operation} a conflict; of several shared ones, the newest. */
-    @Nullable
-    Mark findConflictingMark(ShardLeader leader, Operation operation) {
+    public @Nullable Mark findConflictingMark(ShardLeader leader, Operation operation) {
         int hash = hashKey(operation.key());
         return findConflictingMark(leader, operation, hash, ItemMarks.findItem(leader.marks, operation.key(), hash));
     }
@@ -142,6 +142,26 @@ public final class TailItems {
         });
     }
 
+    /** Runs {@code action} once the pending votes on the table are resolved, unless the term ends first. */
+    public static void awaitPendingVotes(ShardLeader leader, int tableId, Runnable action) {
+        List<Mark> marks = ItemMarks.listPendingMarks(leader.marks, tableId);
+        int[] remainingCount = {marks.size() + 1};
+        Runnable countDown = () -> {
+            if (--remainingCount[0] == 0 && leader.isServing()) {
+                action.run();
+            }
+        };
+        marks.forEach(mark -> mark.addReader(countDown));
+        countDown.run();
+    }
+
+    /** Adds writes of unmarked rows, which the entry at {@code index} installs. */
+    public void addWrite(ShardLeader leader, List<ItemChange> changes, long index) {
+        var writeSet = new WriteSet(changes.size());
+        changes.forEach(change -> writeSet.effects.add(new Effect(change, Reason.NONE, null, hashKey(change.key()))));
+        addWrite(leader, writeSet, index);
+    }
+
     /** Adds a plain write, which the entry at {@code index} installs. */
     void addWrite(ShardLeader leader, WriteSet writeSet, long index) {
         Mark mark = new Mark(leader, index, clock.getNanos());
@@ -174,6 +194,7 @@ public final class TailItems {
                     + (change.capture() == null
                             ? 0
                             : PayloadSizes.getItemBytes(change.capture().oldImage()));
+            mark.hasGlobalEntry |= KeyLayout.isGlobalEntry(change.key());
             boolean isShared = !change.isWrite() && (isInherited || conflictModes.isPipelined(change.key()));
             ItemMarks.addChange(leader.marks, change, mark.itemCount++, effect.keyHash(), isShared);
             if (change.isWrite()) {
@@ -192,6 +213,11 @@ public final class TailItems {
 
         mark.resolution = resolution;
         mark.resolvedIndex = index;
+        if (mark.hasGlobalEntry && mark.leader.recentEntries != null && resolution == Resolution.INSTALLED) {
+            for (ItemChange change : mark.getChanges()) {
+                mark.leader.recentEntries.recordChange(change.key(), mark.leader.timestamps.getLastTimestamp());
+            }
+        }
         CollectedReads collectedReads = mark.leader.collectedReads;
         if (collectedReads != null && resolution == Resolution.INSTALLED) {
             for (ItemChange change : mark.getChanges()) {

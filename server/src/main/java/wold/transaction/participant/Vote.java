@@ -42,6 +42,9 @@ public final class Vote extends Mark {
     /** Whether a last agent installed it directly after its append. */
     boolean installedAtOnce;
 
+    /** Whether it holds the item of a plain write. It is not stored. */
+    boolean isPlainWrite;
+
     /** The {@code writerId} of its Prepare. It is not stored, so an inherited vote has none. */
     int writerId;
 

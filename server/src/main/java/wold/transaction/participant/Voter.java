@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
+import wold.item.KeyLayout;
 import wold.load.AdmissionPolicy;
 import wold.runtime.LoopContext;
 import wold.runtime.ShardStore;
@@ -41,6 +42,7 @@ public final class Voter {
     private final VoteResolver resolver;
     private final HotItemPolicy hotItems;
     private final OutcomeQueries outcomeQueries;
+    private final MarkWaiters waiters;
 
     public Voter(
             LoopContext context,
@@ -54,7 +56,9 @@ public final class Voter {
             VoteResolver resolver,
             HotItemPolicy hotItems,
             WriteSetEvaluator writeSets,
-            OutcomeQueries outcomeQueries) {
+            OutcomeQueries outcomeQueries,
+            MarkWaiters waiters) {
+        this.waiters = waiters;
         this.context = context;
         this.markClock = markClock;
         this.policy = policy;
@@ -235,6 +239,13 @@ public final class Voter {
             return null;
         }
         boolean yes = writeSet.status == WriteSet.Status.ACCEPTED;
+        Mark entryMark = yes || prepare.released() ? null : writeSets.findEntryMark(leader, operations, writeSet);
+        if (entryMark != null) {
+            // The holder has ended at the item, or one of the two attempts conflicts there. Without memory, the Prepare
+            // is repeated.
+            waiters.awaitMark(entryMark, operations, () -> resumePrepare(leader, senderId, prepare, meter));
+            return null;
+        }
         if (!yes
                 && (hasMarkOfSameToken(leader, prepare)
                         || (!prepare.released()
@@ -301,7 +312,7 @@ public final class Voter {
 
     private WriteSet evaluatePrepare(ShardLeader leader, Message.Prepare prepare) {
         if (prepare.allowedBytes() != Message.Prepare.TOO_LARGE) {
-            return writeSets.evaluateOperations(leader, prepare.operations());
+            return writeSets.evaluateOperations(leader, prepare.operations(), true);
         }
         var writeSet = new WriteSet(prepare.operations().size());
         writeSet.status = WriteSet.Status.REJECTED;
@@ -350,7 +361,7 @@ public final class Voter {
 
     private boolean needsItem(ShardLeader leader, Operation operation) {
         return WriteSetEvaluator.readsItem(leader, operation)
-                && !leader.isTableDropped(operation.key())
+                && (!leader.isTableDropped(operation.key()) || KeyLayout.isGlobalEntry(operation.key()))
                 && items.findConflictingMark(leader, operation) == null;
     }
 

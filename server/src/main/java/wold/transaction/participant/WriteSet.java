@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 
@@ -40,6 +41,11 @@ final class WriteSet {
 
     /** The number of changes with a stream record. */
     int recordCount;
+
+    /** The operations on global entries that a plain write needs, and their {@link Operation#entryDigest}. */
+    List<Operation> globalEntries = List.of();
+
+    long entryDigest;
 
     WriteSet(int operationCount) {
         effects = new ArrayList<>(operationCount);

@@ -1,12 +1,17 @@
 package wold.transaction.participant;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
+import wold.item.IndexSchema;
+import wold.item.IndexStatus;
+import wold.item.KeyLayout;
 import wold.item.ValidationException;
 import wold.runtime.ShardStore;
 import wold.time.TimerWheel;
@@ -19,6 +24,7 @@ import wold.transaction.participant.WriteSet.Effect;
 import wold.transaction.participant.WriteSet.Status;
 import wold.transaction.protocol.Capture;
 import wold.transaction.protocol.Command;
+import wold.transaction.protocol.EntryWrite;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
@@ -37,7 +43,7 @@ public final class WriteSetEvaluator {
     private final RequestMemory memory;
     private final TimerWheel timers;
     private final WriteEvaluator evaluator = new WriteEvaluator();
-    private final IndexChanges indexChanges = new IndexChanges();
+    private final IndexChanges indexChanges;
 
     public WriteSetEvaluator(
             TimerWheel timers,
@@ -45,7 +51,9 @@ public final class WriteSetEvaluator {
             Admission admission,
             RequestMemory memory,
             ConflictModes conflictModes,
-            TailItems items) {
+            TailItems items,
+            IndexChanges indexChanges) {
+        this.indexChanges = indexChanges;
         this.contention = contention;
         this.admission = admission;
         this.conflictModes = conflictModes;
@@ -54,10 +62,14 @@ public final class WriteSetEvaluator {
         this.timers = timers;
     }
 
-    /** Changes no log or mark. */
-    WriteSet evaluateOperations(ShardLeader leader, List<Operation> operations) {
+    /**
+     * Changes no mark, and appends only the first entry of an added index.
+     *
+     * @param isVote whether the global entries are predicted already, instead of being a result
+     */
+    WriteSet evaluateOperations(ShardLeader leader, List<Operation> operations, boolean isVote) {
         var writeSet = new WriteSet(operations.size());
-        List<ItemChange> entryChanges = null;
+        List<Effect> localEntries = null;
         for (int index = 0; index < operations.size(); index++) {
             if (writeSet.itemBytes > RequestMemory.MAX_TRANSACTION_BYTES) {
                 writeSet.status = Status.REJECTED;
@@ -74,8 +86,10 @@ public final class WriteSetEvaluator {
                 break;
             }
             if (operation.indexes() != null) {
-                entryChanges = entryChanges == null ? new ArrayList<>() : entryChanges;
-                effect = deriveEntries(operation, effect, writeSet, entryChanges);
+                localEntries = localEntries == null ? new ArrayList<>() : localEntries;
+                effect = deriveEntries(leader, operation, effect, isVote, writeSet, localEntries);
+            } else if (KeyLayout.isGlobalEntry(operation.key())) {
+                writeSet.itemBytes += operation.key().length;
             }
             int oldItemBytes = PayloadSizes.getItemBytes(effect.oldItem());
             if (isBlind(leader, operation)) {
@@ -91,29 +105,85 @@ public final class WriteSetEvaluator {
                 writeSet.recordCount++;
             }
         }
-        if (entryChanges != null && writeSet.status == Status.ACCEPTED) {
-            for (ItemChange change : entryChanges) {
-                writeSet.effects.add(new Effect(change, Reason.NONE, null, items.hashKey(change.key())));
-            }
+        if (localEntries != null && writeSet.status == Status.ACCEPTED) {
+            writeSet.effects.addAll(localEntries);
         }
         return writeSet;
     }
 
-    /** Adds the index entries that {@code effect} changes to {@code entryChanges}. Returns it, or a rejection if its item does not fit an index. */
-    private Effect deriveEntries(Operation operation, Effect effect, WriteSet writeSet, List<ItemChange> entryChanges) {
-        if (effect.change() == null || !effect.change().isWrite()) {
+    /** Adds the local entries that {@code effect} changes to {@code localEntries}. Returns it, or a rejection if its item does not fit an index or the prediction. */
+    private Effect deriveEntries(
+            ShardLeader leader,
+            Operation operation,
+            Effect effect,
+            boolean isVote,
+            WriteSet writeSet,
+            List<Effect> localEntries) {
+        if (effect.change() == null) {
             return effect;
         }
-        try {
-            for (ItemChange change : indexChanges.computeChanges(
-                    operation, effect.oldItem(), effect.change().value())) {
-                writeSet.itemBytes += change.key().length + PayloadSizes.getItemBytes(change.value());
-                entryChanges.add(change);
+        for (IndexSchema index : indexChanges.listIndexes(operation)) {
+            if (index.getDefinition().status().state() == IndexStatus.State.BACKFILLING) {
+                // A writer without the index would not remove the entry of this one.
+                leader.requireIndex(index);
             }
-            return effect;
+        }
+        List<IndexChanges.EntryChange> changes;
+        try {
+            changes = computeEntryChanges(operation, effect);
         } catch (ValidationException e) {
             return new Effect(null, Reason.createInvalid(e.getMessage()), effect.oldItem(), effect.keyHash());
         }
+        for (IndexChanges.EntryChange change : changes) {
+            if (!change.index().getDefinition().isGlobal()) {
+                writeSet.itemBytes += change.key().length + PayloadSizes.getItemBytes(change.newValue());
+                localEntries.add(new Effect(
+                        new ItemChange(change.key(), true, change.newValue()),
+                        Reason.NONE,
+                        change.oldValue(),
+                        items.hashKey(change.key())));
+            }
+        }
+        boolean returnsItem =
+                WritePrograms.returnsOldItem(operation.program()) || WritePrograms.returnsNewItem(operation.program());
+        writeSet.globalEntries = indexChanges.createGlobalOperations(changes);
+        writeSet.entryDigest =
+                indexChanges.computeDigest(writeSet.globalEntries, returnsItem ? effect.oldItem() : null);
+        return isVote && writeSet.entryDigest != operation.entryDigest()
+                ? new Effect(null, Reason.STALE_ENTRIES, effect.oldItem(), effect.keyHash())
+                : effect;
+    }
+
+    private List<IndexChanges.EntryChange> computeEntryChanges(Operation operation, Effect effect) {
+        return effect.change() != null && effect.change().isWrite()
+                ? indexChanges.computeChanges(
+                        operation, effect.oldItem(), effect.change().value())
+                : List.of();
+    }
+
+    /** Returns the {@link wold.transaction.protocol.Result.Written#indexUnits} of an accepted plain write. */
+    List<Integer> listIndexUnits(Operation operation, Effect effect) {
+        return operation.indexes() == null || !WritePrograms.measuresOldItem(operation.program())
+                ? List.of()
+                : computeEntryChanges(operation, effect).stream()
+                        .flatMap(change -> Stream.of(change.index().getKeySpaceId(), change.getWriteUnits()))
+                        .toList();
+    }
+
+    /** Returns the mark of a non-unique entry if only such marks prevent a yes vote. */
+    @Nullable
+    Mark findEntryMark(ShardLeader leader, List<Operation> operations, WriteSet writeSet) {
+        Mark mark = null;
+        for (int index = 0; index < writeSet.effects.size(); index++) {
+            Reason.Code code = writeSet.effects.get(index).reason().code();
+            if (code == Reason.Code.STALE_ENTRIES
+                    && KeyLayout.isGlobalEntry(operations.get(index).key())) {
+                mark = items.findConflictingMark(leader, operations.get(index));
+            } else if (code != Reason.Code.NONE) {
+                return null;
+            }
+        }
+        return mark;
     }
 
     /** The old item of a blind write does not count against the transaction's size limit. No write with a stream is blind. */
@@ -123,7 +193,9 @@ public final class WriteSetEvaluator {
 
     static boolean readsItem(ShardLeader leader, Operation operation) {
         return !isBlind(leader, operation)
-                || (leader.hasOpenSnapshot && !leader.snapshot.hasEarlyImage(operation.key()));
+                || (leader.hasOpenSnapshot
+                        && !KeyLayout.isGlobalEntry(operation.key())
+                        && !leader.snapshot.hasEarlyImage(operation.key()));
     }
 
     /** Returns a lower bound of the key and item bytes of {@code operation}, without evaluating it. */
@@ -136,7 +208,9 @@ public final class WriteSetEvaluator {
     void appendBeforeImages(ShardLeader leader, List<Operation> operations, WriteSet writeSet) {
         for (int index = 0; leader.hasOpenSnapshot && index < operations.size(); index++) {
             Effect effect = writeSet.effects.get(index);
-            if (effect.change() != null && effect.change().isWrite()) {
+            if (effect.change() != null
+                    && effect.change().isWrite()
+                    && !KeyLayout.isGlobalEntry(effect.change().key())) {
                 leader.snapshot.appendBeforeImage(effect.change().key(), effect.oldItem());
                 reserveImageMemory(leader, PayloadSizes.getItemBytes(effect.oldItem()));
             }
@@ -157,7 +231,12 @@ public final class WriteSetEvaluator {
     /** Returns null if the item must be loaded first. */
     private @Nullable Effect evaluateOperation(ShardLeader leader, Operation operation) {
         byte[] key = operation.key();
-        if (leader.isTableDropped(key)) {
+        if (KeyLayout.isGlobalEntry(key)) {
+            return evaluateEntry(leader, operation);
+        }
+        if (leader.isTableDropped(key)
+                || (WritePrograms.isWrite(operation.program())
+                        && leader.requiresOtherIndex(key, indexChanges.listIndexes(operation)))) {
             return new Effect(null, Reason.TABLE_DELETED, null, 0);
         }
         int hash = items.hashKey(key);
@@ -188,6 +267,32 @@ public final class WriteSetEvaluator {
                         hash);
             case Evaluation.Invalid invalid -> new Effect(null, Reason.createInvalid(invalid.message()), value, hash);
         };
+    }
+
+    /** Like {@link #evaluateOperation}. The item's participant rejects a deleted table, and a change of a dropped index is not installed. */
+    private @Nullable Effect evaluateEntry(ShardLeader leader, Operation operation) {
+        byte[] key = operation.key();
+        int hash = items.hashKey(key);
+        Item item = ItemMarks.findItem(leader.marks, key, hash);
+        boolean isUnique = KeyLayout.isUniqueEntry(key) && leader.hasEntries(KeyLayout.getTableId(key));
+        if (items.findConflictingMark(leader, operation, hash, item) != null) {
+            return new Effect(null, isUnique ? Reason.CONFLICT : Reason.STALE_ENTRIES, null, hash);
+        }
+        byte[] stored = isUnique ? items.getValue(leader, key, item) : null;
+        if (stored == ShardStore.NOT_CACHED) {
+            return null;
+        }
+        EntryWrite write = EntryWrite.decode(operation.program());
+        boolean isOwner = !write.isClaimedTwice() && (stored == null || write.ownsEntry(stored));
+        if (!isOwner && write.value() != null) {
+            return new Effect(
+                    null,
+                    new Reason(Reason.Code.DUPLICATE_KEY, write.indexName().getBytes(StandardCharsets.UTF_8)),
+                    stored,
+                    hash);
+        }
+        // During a backfill, an item can give up a unique key whose entry belongs to a duplicate.
+        return new Effect(new ItemChange(key, isOwner, write.value()), Reason.NONE, stored, hash);
     }
 
     /** Returns null if the write has no stream record. Items are canonical, so equal ones have equal bytes. */

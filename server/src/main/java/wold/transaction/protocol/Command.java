@@ -1,6 +1,7 @@
 package wold.transaction.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.item.HashRange;
 import wold.item.StreamView;
@@ -14,7 +15,13 @@ import wold.time.TimestampClock;
  */
 public sealed interface Command {
     /** Starts an attempt whose operations, in request order, belong to {@code operationShards}. */
-    record Begin(Digest token, Digest payload, int[] operationShards, long[] keyLocators, RecordOrigin origin)
+    record Begin(
+            Digest token,
+            Digest payload,
+            int[] operationShards,
+            long[] keyLocators,
+            RecordOrigin origin,
+            @Nullable EntryPlan entryPlan)
             implements Command {}
 
     /** {@code outcome} is an encoded {@link Outcome}; a commit has the term and index of each vote, in participant order. */
@@ -73,7 +80,13 @@ public sealed interface Command {
     /** Every later vote and plain write exceeds {@code timestamp}, at which the leader's wall clock read {@code wallMillis}. */
     record AdvanceTimestamp(long timestamp, long wallMillis) implements Command {}
 
+    /** {@code tableId} can be the id of a global index. */
     record DropTable(int tableId) implements Command {}
+
+    record SetIndex(AddedIndex index) implements Command {}
+
+    /** Drops every global index with an id below {@code minIndexId}, including those that a recovery has lost from the map. */
+    record DropIndexes(int minIndexId) implements Command {}
 
     /** A hidden table keeps its rows, but is rejected like a dropped one. The entry with the highest {@code mapVersion} decides. */
     record SetTableHidden(int tableId, boolean isHidden, long mapVersion) implements Command {}

@@ -35,7 +35,9 @@ public final class CommandCodec {
         SET_STREAM,
         SPLIT,
         IMPORT,
-        FINISH_SPLIT
+        FINISH_SPLIT,
+        SET_INDEX,
+        DROP_INDEXES
     }
 
     private static final Type[] TYPES = Type.values();
@@ -57,6 +59,9 @@ public final class CommandCodec {
                 }
                 FieldCodec.writeKeyLocators(writer, begin.keyLocators());
                 writer.writeLong(begin.origin().word());
+                if (begin.entryPlan() != null) {
+                    begin.entryPlan().writeTo(writer);
+                }
             }
             case Command.Decision decision -> {
                 writeType(writer, Type.DECISION)
@@ -119,6 +124,9 @@ public final class CommandCodec {
             case Command.Import entry -> entry.batch().writeTo(writeType(writer, Type.IMPORT));
             case Command.FinishSplit finish ->
                 writeType(writer, Type.FINISH_SPLIT).writeVarint(finish.child());
+            case Command.SetIndex entry -> entry.index().writeTo(writeType(writer, Type.SET_INDEX));
+            case Command.DropIndexes drop ->
+                writeType(writer, Type.DROP_INDEXES).writeVarint(drop.minIndexId());
             case Command.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Command.FenceMap fence -> writeType(writer, Type.FENCE_MAP).writeVarint(fence.minMapVersion());
             case Command.SetRange entry -> entry.range().writeTo(writeType(writer, Type.SET_RANGE));
@@ -165,7 +173,8 @@ public final class CommandCodec {
                 readDigest(body),
                 readShards(body),
                 body.hasRemaining() ? FieldCodec.readKeyLocators(body) : new long[0],
-                readOrigin(body));
+                readOrigin(body),
+                body.hasRemaining() ? EntryPlan.readFrom(body) : null);
     }
 
     public static Command.Decision readDecision(ByteReader body) {

@@ -14,7 +14,7 @@ import wold.item.Digest;
 /** The encodings that log commands, messages and ledger outcomes share. */
 public final class FieldCodec {
     /** Precedes the indexes at the start of an operation that has them. It is not the length of any key. */
-    private static final int INDEXES_TAG = 0;
+    static final int INDEXES_TAG = 0;
 
     private static final Reason.Code[] REASON_CODES = Reason.Code.values();
 
@@ -71,7 +71,7 @@ public final class FieldCodec {
 
     static void writeOperation(ByteWriter writer, Operation operation) {
         if (operation.indexes() != null) {
-            writer.writeVarint(INDEXES_TAG).writeBytes(operation.indexes());
+            writer.writeVarint(INDEXES_TAG).writeBytes(operation.indexes()).writeLong(operation.entryDigest());
         }
         writer.writeBytes(operation.key()).writeBytes(operation.program());
     }
@@ -82,7 +82,8 @@ public final class FieldCodec {
             return new Operation(reader.readRaw(keyLength), reader.readBytes());
         }
         byte[] indexes = reader.readBytes();
-        return new Operation(reader.readBytes(), reader.readBytes(), indexes);
+        long entryDigest = reader.readLong();
+        return new Operation(reader.readBytes(), reader.readBytes(), indexes, entryDigest);
     }
 
     /** Advances from the start of an operation to its key, and returns the key's length. */
@@ -92,6 +93,7 @@ public final class FieldCodec {
             return keyLength;
         }
         reader.skip(reader.readVarint());
+        reader.skip(Long.BYTES);
         return reader.readVarint();
     }
 

@@ -2,6 +2,7 @@ package wold.transaction.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
@@ -12,7 +13,7 @@ import wold.runtime.ShardStore;
 /**
  * The evaluated effect of an operation: a check unless {@code isWrite}, and a delete if {@code value} is null.
  *
- * @param writeUnits its capacity units if its transaction reports them, and otherwise 1
+ * @param writeUnits its capacity units if its transaction reports them, and otherwise 1. The units of an index entry are raised by 1, so that they differ from that default.
  * @param capture null unless the change has a stream record
  */
 public record ItemChange(
@@ -34,14 +35,20 @@ public record ItemChange(
         return new ItemChange(key, isWrite, value, newWriteUnits, capture);
     }
 
-    /** Returns the units of each change of an item, or none if all have 1. */
+    /** Returns the units of {@code changes} as in {@link Result.Committed}. */
     public static List<Integer> listWriteUnits(List<ItemChange> changes) {
-        return changes.stream().allMatch(change -> change.writeUnits == 1)
-                ? List.of()
-                : changes.stream()
-                        .filter(change -> !KeyLayout.isIndexEntry(change.key))
-                        .map(ItemChange::writeUnits)
-                        .toList();
+        if (changes.stream().allMatch(change -> change.writeUnits == 1)) {
+            return List.of();
+        }
+        return Stream.concat(
+                        changes.stream()
+                                .filter(change -> !KeyLayout.isIndexEntry(change.key))
+                                .map(ItemChange::writeUnits),
+                        changes.stream()
+                                .filter(change -> KeyLayout.isIndexEntry(change.key))
+                                .flatMap(change ->
+                                        Stream.of(KeyLayout.getKeySpaceId(change.key), change.writeUnits - 1)))
+                .toList();
     }
 
     public static byte[] encodeAll(List<ItemChange> changes, ByteWriter scratch) {

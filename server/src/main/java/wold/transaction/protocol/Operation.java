@@ -5,16 +5,23 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
+import wold.item.IndexSchema;
+import wold.item.KeyLayout;
 import wold.item.KeySchema;
 
 /**
  * One item's part of a write: its key, and a program that {@code wold.expression.WriteEvaluator} evaluates.
  *
  * @param indexes the table's {@link KeySchema#getEncodedIndexes} if the program writes. No digest covers them.
+ * @param entryDigest of the operations on global entries that the attempt has for this one, or 0 if it has none
  */
-public record Operation(byte[] key, byte[] program, byte @Nullable [] indexes) {
+public record Operation(byte[] key, byte[] program, byte @Nullable [] indexes, long entryDigest) {
     public Operation(byte[] key, byte[] program) {
-        this(key, program, null);
+        this(key, program, null, 0);
+    }
+
+    public Operation withEntryDigest(long newEntryDigest) {
+        return new Operation(key, program, indexes, newEntryDigest);
     }
 
     /** Returns an operation that maintains the indexes of {@code schema}. Throws {@link wold.item.ValidationException} for a put that does not fit them. */
@@ -25,14 +32,18 @@ public record Operation(byte[] key, byte[] program, byte @Nullable [] indexes) {
         }
         byte[] item = WritePrograms.findPutItem(program);
         if (item != null) {
-            schema.getIndexes().forEach(index -> index.checkItem(item));
+            for (IndexSchema index : schema.getIndexes()) {
+                if (index.getDefinition().status().isMaintained()) {
+                    index.checkItem(item);
+                }
+            }
         }
-        return new Operation(key, program, indexes);
+        return new Operation(key, program, indexes, 0);
     }
 
     /** Returns false if neither the changes nor the response depend on the stored item. */
     public boolean readsItem() {
-        return indexes != null || WritePrograms.readsItem(program);
+        return indexes != null || WritePrograms.readsItem(program) || KeyLayout.isUniqueEntry(key);
     }
 
     /** Keys and programs are canonical, so JSON member order and spacing do not change the digest. */

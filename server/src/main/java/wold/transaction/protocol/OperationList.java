@@ -79,6 +79,15 @@ public final class OperationList extends AbstractList<Operation> implements Rand
         return bytes.length;
     }
 
+    public boolean hasIndexes() {
+        for (int index = 0; index < bounds.length; index += 2) {
+            if (bytes[bounds[index]] == FieldCodec.INDEXES_TAG) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns {@link KeyLayout#getPrefix} of the operation's key. */
     public long getKeyPrefix(int index) {
         ByteReader reader = openOperation(index);

@@ -14,7 +14,7 @@ public sealed interface Outcome {
     record Abandoned(Position attempt) implements Outcome {}
 
     default boolean isCommitted() {
-        return this instanceof Final(Result.Committed _);
+        return this instanceof Final(Result.Committed _) || this instanceof Final(Result.Written _);
     }
 
     /** A commit without units, which nearly every entry holds, takes no bytes. */

@@ -27,6 +27,7 @@ public final class PayloadSizes {
             case Request.Submit submit -> getOperationBytes(submit.operations());
             case Request.Write write -> getOperationBytes(List.of(write.operation()));
             case Request.Import(SplitBatch batch) -> OVERHEAD_BYTES + batch.getByteCount();
+            case Request.Index index -> getOperationBytes(index.request().listOperations());
             case Request.Read read -> getSelectionBytes(read.selection());
             case Request.ReadShards read -> getSelectionBytes(read.selection());
             case Request.Collect collect -> getSelectionBytes(collect.selection());

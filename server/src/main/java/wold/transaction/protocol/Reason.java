@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Why one item did or did not prevent a write.
  *
- * @param detail the old item for {@link Code#CONDITION_FAILED}, if requested; a UTF-8 message for {@link Code#INVALID}
+ * @param detail the old item for {@link Code#CONDITION_FAILED}, if requested; a UTF-8 message for {@link Code#INVALID}; the index's name for {@link Code#DUPLICATE_KEY}
  * @param keyLocator what the gateway gave for the operation, to find its key without the table's schema; otherwise 0
  */
 public record Reason(Code code, byte @Nullable [] detail, long keyLocator) {
@@ -15,6 +15,7 @@ public record Reason(Code code, byte @Nullable [] detail, long keyLocator) {
     public static final Reason CONFLICT = new Reason(Code.CONFLICT, null);
     public static final Reason TABLE_DELETED = new Reason(Code.TABLE_DELETED, null);
     public static final Reason THROTTLED = new Reason(Code.THROTTLED, null);
+    public static final Reason STALE_ENTRIES = new Reason(Code.STALE_ENTRIES, null);
 
     public Reason(Code code, byte @Nullable [] detail) {
         this(code, detail, 0);
@@ -34,10 +35,15 @@ public record Reason(Code code, byte @Nullable [] detail, long keyLocator) {
         CONDITION_FAILED,
         CONFLICT,
         INVALID,
+        /** The table is hidden or dropped, or has an index that the operation lacks. The gateway must refresh its catalog. */
         TABLE_DELETED,
         /** The action failed, and its old item or message exceeds the ledger's free capacity. */
         THROTTLED,
         /** The participant does not own the key. Such a vote abandons its attempt. */
-        WRONG_SHARD
+        WRONG_SHARD,
+        /** Another item has the same key in a unique index. */
+        DUPLICATE_KEY,
+        /** Only in votes: the attempt's entry operations do not fit the item, or an earlier writer of the item holds the entry. */
+        STALE_ENTRIES
     }
 }

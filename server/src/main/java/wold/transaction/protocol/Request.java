@@ -59,6 +59,8 @@ public sealed interface Request {
     /** Tells the child of a split that the parent's earlier attempts have ended. */
     record FinishSplit() implements Request {}
 
+    record Index(IndexRequest request) implements Request {}
+
     /** A command that the metadata group's leader passes to its node's control plane. */
     record ChangeMap(byte[] encodedRequest) implements Request {}
 
@@ -165,7 +167,10 @@ public sealed interface Request {
 
         @Override
         public boolean mayDependOnItem(byte[] key) {
-            return (KeyLayout.isIndexEntry(range.start()) ? KeyLayout.getItemKeys(range) : range).contains(key);
+            return (KeyLayout.isIndexEntry(range.start()) && !KeyLayout.isGlobalEntry(range.start())
+                            ? KeyLayout.getItemKeys(range)
+                            : range)
+                    .contains(key);
         }
 
         @Override

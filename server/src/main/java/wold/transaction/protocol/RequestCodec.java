@@ -35,7 +35,8 @@ final class RequestCodec {
         RESET_DATE_FLOOR,
         BROADCAST,
         IMPORT,
-        FINISH_SPLIT
+        FINISH_SPLIT,
+        INDEX
     }
 
     private static final Type[] TYPES = Type.values();
@@ -82,6 +83,7 @@ final class RequestCodec {
             }
             case Request.Import(SplitBatch batch) -> batch.writeTo(writeType(writer, Type.IMPORT));
             case Request.FinishSplit _ -> writeType(writer, Type.FINISH_SPLIT);
+            case Request.Index index -> IndexMessageCodec.writeRequest(writeType(writer, Type.INDEX), index.request());
             case Request.DropTable drop -> writeType(writer, Type.DROP_TABLE).writeVarint(drop.tableId());
             case Request.EstimateSize estimate ->
                 writeType(writer, Type.ESTIMATE_SIZE)
@@ -139,6 +141,7 @@ final class RequestCodec {
             case BROADCAST -> new Request.Broadcast(HashRange.readFrom(reader), readRequest(reader));
             case IMPORT -> new Request.Import(SplitBatch.readFrom(reader));
             case FINISH_SPLIT -> new Request.FinishSplit();
+            case INDEX -> new Request.Index(IndexMessageCodec.readRequest(reader));
             case DROP_TABLE -> new Request.DropTable(reader.readVarint());
             case ESTIMATE_SIZE -> new Request.EstimateSize(reader.readVarint(), reader.readVarint());
             case RESET_DATE_FLOOR -> new Request.ResetDateFloor(reader.readLong());
@@ -189,23 +192,23 @@ final class RequestCodec {
                         readIndex(reader));
     }
 
-    private static void writeIndex(ByteWriter writer, @Nullable IndexSchema index) {
+    static void writeIndex(ByteWriter writer, @Nullable IndexSchema index) {
         writer.writeNullableBytes(index == null ? null : index.getTableSchema().getEncodedIndexes());
         if (index != null) {
-            writer.writeVarint(index.getDefinition().number());
+            writer.writeInt(index.getKeySpaceId());
         }
     }
 
-    private static @Nullable IndexSchema readIndex(ByteReader reader) {
+    static @Nullable IndexSchema readIndex(ByteReader reader) {
         byte[] indexes = reader.readNullableBytes();
         if (indexes == null) {
             return null;
         }
-        int number = reader.readVarint();
+        int keySpaceId = reader.readInt();
         return IndexCodec.decodeIndexes(indexes).stream()
-                .filter(index -> index.getDefinition().number() == number)
+                .filter(index -> index.getKeySpaceId() == keySpaceId)
                 .findFirst()
-                .orElseThrow(() -> new DecodingException("the table has no index with number=" + number));
+                .orElseThrow(() -> new DecodingException("the table has no index with keySpaceId=" + keySpaceId));
     }
 
     private static ByteWriter writeType(ByteWriter writer, Type type) {

@@ -11,7 +11,7 @@ public sealed interface Result {
     /**
      * The transaction is durable on two sites.
      *
-     * @param writeUnits the capacity units of each operation; empty if the programs do not ask for them, or all have 1
+     * @param writeUnits the capacity units of each action, and then {@link Written#indexUnits}; empty if the programs do not ask for them, or all actions have 1 and change no entry
      */
     record Committed(List<Integer> writeUnits) implements Result {
         public Committed() {
@@ -36,7 +36,7 @@ public sealed interface Result {
         }
 
         /** A stream would take several microseconds, because its code is cold in the CPU cache. */
-        private boolean hasCode(Reason.Code code) {
+        public boolean hasCode(Reason.Code code) {
             for (int index = 0; index < reasons.size(); index++) {
                 if (reasons.get(index).code() == code) {
                     return true;
@@ -79,8 +79,14 @@ public sealed interface Result {
      * A plain write is durable on two sites. Each item is present only if it exists and the program asks for it.
      *
      * @param writeUnits the capacity units of the larger of the item that the program read and the item that it wrote
+     * @param indexUnits if the program asks for units, pairs of a key space id and the units of one changed entry
      */
-    record Written(byte @Nullable [] oldItem, byte @Nullable [] newItem, int writeUnits) implements Result {
+    record Written(byte @Nullable [] oldItem, byte @Nullable [] newItem, int writeUnits, List<Integer> indexUnits)
+            implements Result {
+        public Written(byte @Nullable [] oldItem, byte @Nullable [] newItem, int writeUnits) {
+            this(oldItem, newItem, writeUnits, List.of());
+        }
+
         public Written(byte @Nullable [] oldItem, byte @Nullable [] newItem) {
             this(oldItem, newItem, 1);
         }
@@ -155,6 +161,8 @@ public sealed interface Result {
         /** Like APPLIED, and every voter of the child is current. */
         REPLICATED
     }
+    /** Between nodes only. */
+    record Index(IndexResult result) implements Result {}
 
     /** Why a request was refused. */
     enum Cause {

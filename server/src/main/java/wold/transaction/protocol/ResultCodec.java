@@ -32,7 +32,9 @@ final class ResultCodec {
         COMMITTED_WITH_UNITS,
         TABLE_SIZE,
         DUPLICATE,
-        IMPORTED
+        IMPORTED,
+        INDEX,
+        WRITTEN_WITH_INDEX_UNITS
     }
 
     private static final Type[] TYPES = Type.values();
@@ -59,6 +61,15 @@ final class ResultCodec {
                         .writeBoolean(duplicate.isExpired());
             case Result.InProgress _ -> writeType(writer, Type.IN_PROGRESS);
             case Result.Absent _ -> writeType(writer, Type.ABSENT);
+            case Result.Index index -> IndexMessageCodec.writeResult(writeType(writer, Type.INDEX), index.result());
+            case Result.Written written
+            when !written.indexUnits().isEmpty() ->
+                FieldCodec.writeIntegers(
+                        writeType(writer, Type.WRITTEN_WITH_INDEX_UNITS)
+                                .writeNullableBytes(written.oldItem())
+                                .writeNullableBytes(written.newItem())
+                                .writeVarint(written.writeUnits()),
+                        written.indexUnits());
             case Result.Written written -> {
                 boolean hasUnits = written.writeUnits() > 1;
                 writeType(writer, hasUnits ? Type.WRITTEN_WITH_UNITS : Type.WRITTEN)
@@ -119,6 +130,13 @@ final class ResultCodec {
             case WRITTEN -> new Result.Written(reader.readNullableBytes(), reader.readNullableBytes());
             case WRITTEN_WITH_UNITS ->
                 new Result.Written(reader.readNullableBytes(), reader.readNullableBytes(), reader.readVarint());
+            case WRITTEN_WITH_INDEX_UNITS ->
+                new Result.Written(
+                        reader.readNullableBytes(),
+                        reader.readNullableBytes(),
+                        reader.readVarint(),
+                        FieldCodec.readIntegers(reader));
+            case INDEX -> new Result.Index(IndexMessageCodec.readResult(reader));
             case ITEMS -> readItems(reader);
             case PAGE -> {
                 boolean exhausted = reader.readBoolean();

@@ -10,6 +10,7 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.item.HashRange;
+import wold.item.IndexSchema;
 import wold.item.KeyLayout;
 import wold.ledger.TokenLedger;
 import wold.raft.Replica;
@@ -27,7 +28,9 @@ import wold.transaction.loop.NodeHooks;
 import wold.transaction.loop.WatermarkSender;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
+import wold.transaction.participant.RecentEntries;
 import wold.transaction.participant.Vote;
+import wold.transaction.protocol.AddedIndex;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
@@ -72,6 +75,12 @@ public final class ShardLeader extends LeaderLog {
 
     /** Null while no multi-shard read is between its passes here. */
     public @Nullable CollectedReads collectedReads;
+    /** Null while no backfill writes entries here. */
+    public @Nullable RecentEntries recentEntries;
+
+    /** Whether this term has had an attempt for a plain write. */
+    public boolean hasPlainAttempt;
+
     /** The plain writes that admission control counts. */
     public int uncommittedWriteCount;
 
@@ -82,6 +91,7 @@ public final class ShardLeader extends LeaderLog {
 
     private final HiddenTables hiddenTables = new HiddenTables();
     private final StreamStates streams = new StreamStates();
+    private final IndexStates indexes = new IndexStates();
     private final Consumer<ShardLeader> scheduleSweep;
     // Copies of the bounds of range, which save a cache miss for each message. A drain lowers endHash.
     private final long startHash;
@@ -137,6 +147,7 @@ public final class ShardLeader extends LeaderLog {
         minMapVersion = state.getMinMapVersion();
         state.getDroppedTableIds().forEachInt(this::dropTable);
         state.getHiddenTables().listCommands().forEach(this::setTableHidden);
+        indexes.copyFrom(state.getIndexes());
         state.getStreams().getStates().listStates().forEach(this::setStream);
     }
 
@@ -278,8 +289,7 @@ public final class ShardLeader extends LeaderLog {
 
     public void setTableHidden(Command.SetTableHidden command) {
         int tableId = command.tableId();
-        boolean hasRows = !droppedTableIds.contains(tableId) || hiddenTables.hasCommand(tableId);
-        if (hasRows && hiddenTables.applyCommand(command)) {
+        if (hasRows(tableId) && hiddenTables.applyCommand(command)) {
             if (command.isHidden()) {
                 rejectTable(tableId);
             } else {
@@ -300,7 +310,48 @@ public final class ShardLeader extends LeaderLog {
         return hasOpenStream ? streams.findOpenState(KeyLayout.getTableId(key)) : null;
     }
 
+    /** Makes the shard refuse the table's writes that lack {@code index}, unless that is dropped. Idempotent. */
+    public void requireIndex(IndexSchema index) {
+        int indexId = index.getDefinition().id();
+        if (indexes.findAddedIndex(indexId) == null && hasEntries(indexId)) {
+            appendIndex(
+                    new AddedIndex(index.getTableSchema().getKeySpaceId(), indexId, new byte[0], range.start(), 0, 0));
+        }
+    }
+
+    public void appendIndex(AddedIndex index) {
+        appendCommand(new Command.SetIndex(index), true);
+        indexes.setIndex(index);
+    }
+
+    public @Nullable AddedIndex findAddedIndex(int indexId) {
+        return indexes.findAddedIndex(indexId);
+    }
+
+    /** Returns whether the table of the item with {@code key} has an added index that is not among {@code knownIndexes}. */
+    public boolean requiresOtherIndex(byte[] key, List<IndexSchema> knownIndexes) {
+        return indexes.requiresOtherIndex(KeyLayout.getTableId(key), knownIndexes);
+    }
+
+    public void dropIndexesBelow(int minIndexId) {
+        if (minIndexId > indexes.getMinIndexId()) {
+            appendCommand(new Command.DropIndexes(minIndexId), true);
+            indexes.dropIndexesBelow(minIndexId);
+        }
+    }
+
+    /** Like {@link #hasRows}, for a global index. */
+    public boolean hasEntries(int indexId) {
+        return indexId >= indexes.getMinIndexId() && hasRows(indexId);
+    }
+
+    /** Returns false if the table or global index is dropped, and not only hidden. */
+    private boolean hasRows(int tableId) {
+        return !droppedTableIds.contains(tableId) || hiddenTables.hasCommand(tableId);
+    }
+
     public void dropTable(int tableId) {
+        indexes.dropIndex(tableId);
         hiddenTables.removeTable(tableId);
         rejectTable(tableId);
     }
@@ -313,6 +364,7 @@ public final class ShardLeader extends LeaderLog {
     /** Also holds for a hidden table. */
     public boolean isTableDropped(byte[] key) {
         int tableId = KeyLayout.getTableId(key);
-        return tableId <= highestDroppedTableId && droppedTableIds.contains(tableId);
+        return (tableId <= highestDroppedTableId && droppedTableIds.contains(tableId))
+                || (KeyLayout.isGlobalEntry(key) && tableId < indexes.getMinIndexId());
     }
 }

@@ -18,6 +18,7 @@ import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
 import wold.transaction.changelog.AppliedStreams;
 import wold.transaction.changelog.ChangeRecord;
+import wold.transaction.protocol.AddedIndex;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
@@ -60,6 +61,7 @@ public final class ShardState {
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final IntHashSet droppedTableIds = new IntHashSet();
     private final HiddenTables hiddenTables = new HiddenTables();
+    private final IndexStates indexes = new IndexStates();
     private long minMapVersion;
     private int attemptCount;
     private int voteCount;
@@ -191,6 +193,10 @@ public final class ShardState {
         return minMapVersion;
     }
 
+    IndexStates getIndexes() {
+        return indexes;
+    }
+
     HiddenTables getHiddenTables() {
         return hiddenTables;
     }
@@ -259,6 +265,11 @@ public final class ShardState {
             }
             case SET_DATE_LIMIT -> ledger.setDateLimitSeconds(command.readVarlong(), command.readVarlong());
             case ADVANCE_TIMESTAMP -> timestamps.applyClockEntry(CommandCodec.readAdvanceTimestamp(command));
+            case SET_INDEX -> indexes.setIndex(AddedIndex.readFrom(command));
+            case DROP_INDEXES -> {
+                indexes.dropIndexesBelow(command.readVarint());
+                discardOldEntries();
+            }
             case DROP_TABLE -> dropTable(command.readVarint());
             case FENCE_MAP -> minMapVersion = Math.max(minMapVersion, command.readVarlong());
             case SET_STREAM -> {
@@ -311,6 +322,7 @@ public final class ShardState {
         timestamps.writeState(writer);
         FieldCodec.writeList(writer, hiddenTables.listCommands(), CommandCodec::writeSetTableHidden);
         streams.writeState(writer);
+        indexes.writeState(writer);
     }
 
     public void loadState(Runnable onLoaded) {
@@ -365,6 +377,8 @@ public final class ShardState {
             timestamps.readState(reader);
             FieldCodec.readList(reader, CommandCodec::readSetTableHidden).forEach(hiddenTables::applyCommand);
             streams.readState(reader);
+            indexes.readState(reader);
+            discardOldEntries();
         }
     }
 
@@ -474,10 +488,24 @@ public final class ShardState {
         voteCount--;
     }
 
+    private void discardOldEntries() {
+        for (int number = KeyLayout.GLOBAL_INDEX_NUMBER;
+                indexes.getMinIndexId() > 0 && number <= KeyLayout.UNIQUE_INDEX_NUMBER;
+                number++) {
+            store.discardRange(new KeyRange(
+                    KeyLayout.createHashBound(KeyLayout.getKeySpaceId(0, number), 0),
+                    KeyLayout.createHashBound(
+                            KeyLayout.getKeySpaceId(
+                                    Math.min(indexes.getMinIndexId() - 1, KeyLayout.MAX_TABLE_ID), number),
+                            HashRange.HASH_COUNT)));
+        }
+    }
+
     private void dropTable(int tableId) {
+        indexes.dropIndex(tableId);
         droppedTableIds.add(tableId);
         hiddenTables.removeTable(tableId);
-        for (int indexNumber = 0; indexNumber <= KeyLayout.MAX_INDEX_NUMBER; indexNumber++) {
+        for (int indexNumber = 0; indexNumber <= KeyLayout.UNIQUE_INDEX_NUMBER; indexNumber++) {
             int keySpaceId = KeyLayout.getKeySpaceId(tableId, indexNumber);
             store.discardRange(
                     new KeyRange(KeyLayout.createBound(keySpaceId, 0, 1), KeyLayout.createBound(keySpaceId, 1, 1)));

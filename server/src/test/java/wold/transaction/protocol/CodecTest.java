@@ -39,7 +39,7 @@ class CodecTest {
             createCall(new Request.Submit(
                     TOKEN,
                     PAYLOAD,
-                    List.of(new Operation(KEY, VALUE, VALUE), OPERATION),
+                    List.of(new Operation(KEY, VALUE, VALUE, 0), OPERATION),
                     new long[] {0, 1L << 35},
                     List.of(),
                     43,
@@ -59,6 +59,10 @@ class CodecTest {
             createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, CONTEXT)),
             createCall(new Request.Write(null, OPERATION, 0, CONTEXT)),
             createCall(new Request.DropTable(4)),
+            createCall(new Request.Index(new IndexRequest.DropIndexes(1 << 22))),
+            createCall(new Request.Index(new IndexRequest.MeasureCollection(KEY))),
+            createCall(new Request.Index(new IndexRequest.PredictEntries(new Operation(KEY, VALUE, VALUE, -1), 8192))),
+            createCall(new Request.Index(new IndexRequest.WriteEntries(1L << 53, List.of(new Operation(KEY, VALUE))))),
             createCall(new Request.SetTableHidden(4, true, 1L << 40)),
             createCall(new Request.FenceMap(1L << 40)),
             createCall(new Request.ResetDateFloor(1L << 33)),
@@ -180,8 +184,14 @@ class CodecTest {
     @Test
     void decodesEveryCommandToWhatWasStored() {
         List<Command> commands = List.of(
-                new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}, new long[0], RecordOrigin.UNKNOWN),
-                new Command.Begin(TOKEN, PAYLOAD, new int[] {1, 2}, new long[] {0, 1L << 35}, CONTEXT.createOrigin(4)),
+                new Command.Begin(TOKEN, PAYLOAD, new int[] {1023, 0, 1023}, new long[0], RecordOrigin.UNKNOWN, null),
+                new Command.Begin(
+                        TOKEN,
+                        PAYLOAD,
+                        new int[] {1, 2},
+                        new long[] {0, 1L << 35},
+                        CONTEXT.createOrigin(4),
+                        new EntryPlan(List.of(0), new Result.Written(null, VALUE, 2, List.of(7, 1)))),
                 new Command.Decision(4, 5, VALUE, KEY, 0, 0, 0),
                 new Command.Decision(4, 5, VALUE, KEY, 7, 1L << 53, 100),
                 new Command.End(new long[] {4, 300}),
@@ -201,6 +211,8 @@ class CodecTest {
                 new Command.FenceMap(1L << 40),
                 new Command.SetDateLimit(1L << 33, 1L << 34),
                 new Command.SetTableHidden(6, true, 1L << 40),
+                new Command.SetIndex(new AddedIndex(2, 3, KEY, 1L << 31, 5, 6)),
+                new Command.DropIndexes(1 << 22),
                 new Command.DropTable(6));
         for (Command command : commands) {
             ByteWriter writer = new ByteWriter(1);
@@ -236,6 +248,8 @@ class CodecTest {
             case SET_RANGE -> new Command.SetRange(HashRange.readFrom(reader));
             case FENCE_MAP -> new Command.FenceMap(reader.readVarlong());
             case SET_TABLE_HIDDEN -> CommandCodec.readSetTableHidden(reader);
+            case SET_INDEX -> new Command.SetIndex(AddedIndex.readFrom(reader));
+            case DROP_INDEXES -> new Command.DropIndexes(reader.readVarint());
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
         };
     }

@@ -12,6 +12,7 @@ import wold.history.ItemState;
 import wold.history.Mutation;
 import wold.history.WriteRequest;
 import wold.item.IndexSchema;
+import wold.item.IndexStatus;
 import wold.item.TableDefinition;
 import wold.simulation.IndexModel.IndexRead;
 import wold.simulation.ItemModel;
@@ -77,7 +78,7 @@ public final class RandomWorkload {
         addOperation(1, 8, this::startItemRead);
         addOperation(0, 4, this::startRangeRead);
         addOperation(0, 4, this::startTokenCall);
-        if (!tables.getFirst().indexes().isEmpty()) {
+        if (!tables.getFirst().indexes().isEmpty() || client.followsIndexChanges) {
             addOperation(2, 10, this::startIndexRead);
         }
     }
@@ -252,10 +253,18 @@ public final class RandomWorkload {
     private void startIndexRead(SimulatedLoop loop) {
         int maxRows = scheduler.random.nextInt(1, keys.size() + 2);
         String key = scheduler.drawElement(keys);
-        IndexSchema index = scheduler.drawElement(client.model.getSchema(key).getIndexes());
+        List<IndexSchema> indexes = client.findSchema(loop, key).getIndexes().stream()
+                .filter(index -> index.getDefinition().status().state() == IndexStatus.State.ACTIVE
+                        && (!index.getDefinition().isGlobal() || index.projectsAllAttributes()))
+                .toList();
+        if (indexes.isEmpty()) {
+            startItemRead(loop);
+            return;
+        }
+        IndexSchema index = scheduler.drawElement(indexes);
         client.readIndex(
                 loop,
-                scheduler.random.nextBoolean()
+                index.getDefinition().isGlobal() || scheduler.random.nextBoolean()
                         ? IndexRead.createScan(index, maxRows)
                         : IndexRead.createQuery(
                                 index, key.substring(0, key.indexOf('/')), scheduler.random.nextBoolean(), maxRows),

@@ -58,7 +58,6 @@ class LocalIndexTest {
         assertInvalidDefinition("'ALL'", "'INCLUDE'", "NonKeyAttributes is not specified");
         assertInvalidDefinition("'INCLUDE'", "'ALL'", "NonKeyAttributes is specified");
         assertInvalidDefinition("'memo'", "'memo','memo'", "Duplicate element");
-        assertInvalidDefinition("Local", "Global", "GlobalSecondaryIndexes is not supported");
     }
 
     @Test
@@ -192,11 +191,26 @@ class LocalIndexTest {
     }
 
     @Test
-    void reportsTheUnitsOfATransactionsItems() {
+    void reportsTheUnitsOfATransactionsItemsAndEntries() {
         String attributes = ",'amount':{'N':'1'},'note':{'S':'%s'}".formatted("x".repeat(1500));
         JsonNode response = api.sendSuccessfulRequest(
                 "TransactWriteItems", formatPuts(3, attributes, ",'ReturnConsumedCapacity':'TOTAL'"));
-        assertThat(response.at("/ConsumedCapacity/0/CapacityUnits").asDouble()).isEqualTo(12);
+        assertThat(response.at("/ConsumedCapacity/0/CapacityUnits").asDouble()).isEqualTo(18);
+    }
+
+    @Test
+    void reportsEachWrittenItemCollectionOnRequest() {
+        String collection = "{'ItemCollectionKey':{'p':{'S':'%s'}},'SizeEstimateRangeGB':[0.0,1.0]}".replace('\'', '"');
+        String option = ",'ReturnItemCollectionMetrics':'SIZE'";
+
+        assertThat(sendRequest("PutItem", "'Item':" + formatItem("a", 1, "") + option)
+                        .get("ItemCollectionMetrics"))
+                .hasToString(collection.formatted("a"));
+        assertThat(api.sendSuccessfulRequest("TransactWriteItems", formatPuts(2, "", option))
+                        .at("/ItemCollectionMetrics/events"))
+                .map(JsonNode::toString)
+                .containsExactly(collection.formatted("p0"), collection.formatted("p1"));
+        assertThat(sendRequest("DeleteItem", "'Key':" + formatItem("a", 1, ""))).isEmpty();
     }
 
     @Test

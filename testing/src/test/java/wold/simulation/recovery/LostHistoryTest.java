@@ -39,6 +39,7 @@ import wold.simulation.SimulatedApi;
 import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulatedMachine;
 import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.simulation.index.MemberTable;
 import wold.transaction.backup.SnapshotResult;
 import wold.transaction.protocol.Result;
 
@@ -112,6 +113,35 @@ class LostHistoryTest {
 
         assertThat(readPage(lostEpoch.get())).isEqualTo(SnapshotResult.Failure.CLOSED);
         assertThat(readPage(epoch)).isInstanceOf(SnapshotResult.Page.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void rebuildsAGlobalIndexWhoseItemsOrEntriesAreLost(int nodeIndex) {
+        var table = new MemberTable(scenario);
+        table.createWithIndex(true);
+        int oldIndexId = table.getDefinition().indexes().getFirst().id();
+        loseHistory(() -> table.putMembers(50), nodeIndex);
+        resetShards();
+
+        assertThat(table.awaitBackfill().at("/BackfillSummary/IndexedItemCount").asInt())
+                .isBetween(1, 49);
+        table.assertIndexMatchesTable();
+        assertThat(table.listStoredIndexIds()).hasSize(1).doesNotContain(oldIndexId);
+    }
+
+    @Test
+    void acceptsWritesAfterTheLossOfAnIndexDeletion() {
+        var table = new MemberTable(scenario);
+        table.createWithoutIndex();
+        table.putMembers(50);
+        table.startBackfill(false);
+        table.awaitBackfill();
+        loseHistory(table::deleteIndex, 0);
+        resetShards();
+
+        table.putMembers(50);
+        assertThat(table.listStoredIndexIds()).isEmpty();
     }
 
     @Test

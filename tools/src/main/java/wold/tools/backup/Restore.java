@@ -75,6 +75,16 @@ final class Restore {
         // committed.
         var _ = cluster.callOperation("FenceShards", Map.of());
         String rate = loadFiles(tasks, throttle);
+        for (Target target : targets) {
+            target.export()
+                    .schema()
+                    .buildGlobalIndexes(
+                            cluster, target.state().getStagingTable().name())
+                    .forEach(name -> log.printf(
+                                    "The unique index %s of table %s has failed, because two items share a key.%n",
+                                    name, target.name())
+                            .flush());
+        }
         if (options.stagesOnly) {
             var _ = verifyItemCounts(targets, throttle);
             return "Loaded %s into %s. Repeat the command without --stage-only to publish them."

@@ -23,6 +23,7 @@ import wold.item.RestorePoint;
 import wold.item.ValidationException;
 import wold.load.Refusal;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
 import wold.transaction.protocol.WriteId;
 
@@ -51,6 +52,7 @@ public final class BatchWriteRequest implements Runnable {
     private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
     private final ConsumedCapacity capacity;
     private final List<ThrottledWrite> throttledWrites = new ArrayList<>();
+    private @Nullable ItemCollections collections;
     private long resendDeadlineNanos;
     private int resendCount;
     private int resultCount;
@@ -61,6 +63,9 @@ public final class BatchWriteRequest implements Runnable {
 
     /** A result that the list of unprocessed items cannot express. */
     private @Nullable Result failure;
+
+    /** The outcome of a write that its indexes do not allow. */
+    private Result.@Nullable Cancelled rejection;
 
     /** The program has the only copy of a put's item. */
     private record Entry(String tableName, KeySchema schema, Operation operation) {
@@ -79,7 +84,8 @@ public final class BatchWriteRequest implements Runnable {
             switch (name) {
                 case "RequestItems" -> readTables(json);
                 case "ReturnConsumedCapacity" -> capacityDetail = Parameters.readCapacityDetail(json);
-                case "ReturnItemCollectionMetrics" -> Parameters.readMetricsOption(json);
+                case "ReturnItemCollectionMetrics" ->
+                    collections = Parameters.readMetricsOption(json) ? new ItemCollections(call) : null;
                 default -> throw json.createUnsupportedError();
             }
         }
@@ -130,6 +136,9 @@ public final class BatchWriteRequest implements Runnable {
             if (capacityDetail.isRequested()) {
                 WritePrograms.requireOldItemSize(operation.program());
             }
+            if (collections != null) {
+                collections.measureCollection(entry.schema(), entry.tableName(), operation.key());
+            }
             sendWrite(entry, call.createRequestId(entry.schema().getTable(), operation.key()));
         }
     }
@@ -176,13 +185,18 @@ public final class BatchWriteRequest implements Runnable {
         if (result instanceof Result.Refused(Result.Cause cause, var _) && cause == Result.Cause.MAYBE_REVERTED) {
             // The caller would send an unprocessed item with a new id.
             failure = result;
+        } else if (result instanceof Result.Cancelled cancelled
+                && (cancelled.hasCode(Reason.Code.DUPLICATE_KEY) || cancelled.hasCode(Reason.Code.INVALID))) {
+            // The caller would resend an unprocessed item for ever.
+            rejection = cancelled;
         } else if (refused || result instanceof Result.Cancelled) {
             unprocessedByTable
                     .computeIfAbsent(entry.tableName(), _ -> new ArrayList<>())
                     .add(entry);
             refusalCount += refused ? 1 : 0;
         } else if (result instanceof Result.Written written) {
-            capacity.addUnits(entry.schema(), written.writeUnits());
+            capacity.addUnits(entry.schema(), written.writeUnits())
+                    .addIndexWrites(entry.schema().getTable(), written.indexUnits());
         } else if (result instanceof Result.Duplicate) {
             hasDuplicate = true;
         } else if (!(failure instanceof Result.Unknown)) {
@@ -202,13 +216,20 @@ public final class BatchWriteRequest implements Runnable {
             // Another request of this call, even a copy of its first attempt, may apply the refused write. After an
             // error the SDK resends the same id, whereas its caller would send an unprocessed item with a new one.
             call.sendResponse(PARTLY_REFUSED);
+        } else if (rejection != null) {
+            call.sendResponse(Cancellations.describeWrite(rejection));
         } else {
-            call.respondWithObject(json -> {
-                writeUnprocessed(json);
-                if (capacityDetail.isRequested()) {
-                    capacity.writeArray(json);
-                }
-            });
+            ItemCollections.awaitSizes(collections, () -> call.respondWithObject(this::writeResponse));
+        }
+    }
+
+    private void writeResponse(JsonGenerator json) {
+        writeUnprocessed(json);
+        if (capacityDetail.isRequested()) {
+            capacity.writeArray(json);
+        }
+        if (collections != null) {
+            collections.writeMap(json);
         }
     }
 

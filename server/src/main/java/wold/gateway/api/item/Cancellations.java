@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -73,7 +74,8 @@ final class Cancellations {
         Reason reason = cancelled.reasons().getFirst();
         ApiError error = switch (reason.code()) {
             case CONDITION_FAILED -> ApiError.CONDITIONAL_CHECK_FAILED;
-            case CONFLICT, NONE -> ApiError.TRANSACTION_CONFLICT;
+            case CONFLICT, STALE_ENTRIES, NONE -> ApiError.TRANSACTION_CONFLICT;
+            case DUPLICATE_KEY -> ApiError.UNIQUE_INDEX_VIOLATION;
             case INVALID -> ApiError.VALIDATION;
             case THROTTLED, WRONG_SHARD -> ApiError.THROTTLING;
             case TABLE_DELETED -> ApiError.RESOURCE_NOT_FOUND;
@@ -128,7 +130,8 @@ final class Cancellations {
             case NONE -> "None";
             case THROTTLED, WRONG_SHARD -> "ThrottlingError";
             case CONDITION_FAILED -> "ConditionalCheckFailed";
-            case CONFLICT -> "TransactionConflict";
+            case CONFLICT, STALE_ENTRIES -> "TransactionConflict";
+            case DUPLICATE_KEY -> "UniqueIndexViolation";
             case INVALID, TABLE_DELETED -> "ValidationError";
         };
     }
@@ -137,8 +140,11 @@ final class Cancellations {
         byte[] detail = reason.detail();
         return switch (reason.code()) {
             case CONDITION_FAILED -> CONDITION_FAILED;
-            case CONFLICT, NONE -> CONFLICT;
             case WRONG_SHARD -> "The item has moved to another shard";
+            case CONFLICT, STALE_ENTRIES, NONE -> CONFLICT;
+            case DUPLICATE_KEY ->
+                "Another item has the same key in the unique index "
+                        + new String(Objects.requireNonNull(detail), UTF_8);
             case THROTTLED -> Refusal.OUTCOME_STORAGE.getMessage();
             case INVALID -> detail == null ? "The update is invalid" : new String(detail, UTF_8);
             case TABLE_DELETED -> "The table was deleted";

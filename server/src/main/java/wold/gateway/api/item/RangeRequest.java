@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -14,7 +16,9 @@ import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameter;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.Json;
+import wold.item.IndexDefinition;
 import wold.item.IndexSchema;
+import wold.item.IndexStatus;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
@@ -63,6 +67,24 @@ public final class RangeRequest {
         fetchesItems = index != null
                 && !index.projectsAllAttributes()
                 && (parameters.select == Parameters.Select.ALL_ATTRIBUTES || plan.needsItems(index));
+        if (index != null && index.getDefinition().isGlobal()) {
+            checkGlobalRead(index.getDefinition());
+        }
+    }
+
+    private void checkGlobalRead(IndexDefinition definition) {
+        if (definition.status().state() != IndexStatus.State.ACTIVE) {
+            throw new ValidationException("Cannot read from %s global secondary index: %s"
+                    .formatted(definition.status().state().name().toLowerCase(Locale.ROOT), definition.name()));
+        }
+        if (fetchesItems) {
+            throw ValidationException.createForParameter(
+                    parameters.select == Parameters.Select.ALL_ATTRIBUTES
+                            ? "Select type ALL_ATTRIBUTES is not supported for global secondary index "
+                                    + definition.name() + " because its projection type is not ALL"
+                            : "Global secondary index " + definition.name() + " does not project "
+                                    + plan.listUnprojectedNames(Objects.requireNonNull(index)));
+        }
     }
 
     private static void checkSelect(Parameters parameters) {

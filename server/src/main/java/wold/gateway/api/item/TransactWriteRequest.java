@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -27,6 +28,7 @@ import wold.gateway.api.parameter.Parameters;
 import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.item.Digest;
+import wold.item.IndexCodec;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
@@ -65,6 +67,7 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
     private record Rejection(Response response, Result.@Nullable Cancelled cancellation) {}
 
     private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
+    private @Nullable ItemCollections collections;
 
     public TransactWriteRequest(Call call) {
         this.call = call;
@@ -81,7 +84,8 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
                             _ -> context.patterns().actions().readObject(context));
                 case "ClientRequestToken" -> tokenText = json.readString();
                 case "ReturnConsumedCapacity" -> capacityDetail = Parameters.readCapacityDetail(json);
-                case "ReturnItemCollectionMetrics" -> Parameters.readMetricsOption(json);
+                case "ReturnItemCollectionMetrics" ->
+                    collections = Parameters.readMetricsOption(json) ? new ItemCollections(call) : null;
                 default -> throw json.createUnsupportedError();
             }
         }
@@ -225,6 +229,9 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
             if (capacityDetail.isRequested()) {
                 operations.forEach(operation -> WritePrograms.requireOldItemSize(operation.program()));
             }
+            if (collections != null) {
+                measureCollections(collections);
+            }
             RandomGenerator random = call.getContext().loop().random();
             Digest token = clientToken == null ? new Digest(random.nextLong(), random.nextLong()) : clientToken;
             call.getDatabase(restorePoints).writeTransaction(token, payload, operations, keyLocators, this);
@@ -295,10 +302,31 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
     }
 
     private void respondToCommit(List<Integer> writeUnits) {
-        if (capacityDetail.isRequested()) {
-            call.respondWithObject(json -> writeCapacity(json, writeUnits));
-        } else {
+        if (!capacityDetail.isRequested() && collections == null) {
             call.sendResponse(Response.EMPTY_JSON);
+            return;
+        }
+        ItemCollections.awaitSizes(
+                collections,
+                () -> call.respondWithObject(json -> {
+                    if (capacityDetail.isRequested()) {
+                        writeCapacity(json, writeUnits);
+                    }
+                    if (collections != null) {
+                        collections.writeMap(json);
+                    }
+                }));
+    }
+
+    private void measureCollections(ItemCollections target) {
+        for (int index = 0; index < operations.size(); index++) {
+            Operation operation = operations.get(index);
+            if (operation.indexes() != null) {
+                target.measureCollection(
+                        IndexCodec.decodeIndexes(operation.indexes()).getFirst().getTableSchema(),
+                        unboundActions[index].tableName(),
+                        operation.key());
+            }
         }
     }
 
@@ -313,6 +341,14 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
                             ? Items.getWriteUnits(WritePrograms.findPutItem(action.program()))
                             : writeUnits.get(index));
         }
+        List<Integer> indexUnits =
+                writeUnits.stream().skip(unboundActions.length).toList();
+        Arrays.stream(unboundActions)
+                .map(UnboundAction::tableName)
+                .distinct()
+                .map(call.getContext().catalog()::getTable)
+                .filter(Objects::nonNull)
+                .forEach(table -> capacity.addIndexWrites(table, indexUnits));
         capacity.writeArray(json);
     }
 

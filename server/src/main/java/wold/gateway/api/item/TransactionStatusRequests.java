@@ -93,6 +93,7 @@ public final class TransactionStatusRequests {
                     Result.Versions _,
                     Result.Sizes _,
                     Result.Imported _,
+                    Result.Index _,
                     Result.TableSize _,
                     Result.Votes _ -> call.handleFailure(result);
         }

@@ -30,11 +30,13 @@ import wold.transaction.protocol.WriteId;
 public final class WriteItemRequest implements Runnable {
     private final Call call;
     private final Body body;
+    private @Nullable ItemCollections collections;
 
     /** With a {@code rejection}, only an earlier release accepts the write, and it can only be replayed. */
     record Body(
             ItemWrite write,
             ConsumedCapacity.Detail capacityDetail,
+            boolean returnsMetrics,
             @Nullable Response rejection) {}
 
     /** After a match, the write's action has markers for values. Only its expressions and options are used. */
@@ -57,19 +59,27 @@ public final class WriteItemRequest implements Runnable {
                     context,
                     markers,
                     operation -> new Body(
-                            new ItemWrite(write.schema(), write.action(), operation), body.capacityDetail(), null));
+                            new ItemWrite(write.schema(), write.action(), operation),
+                            body.capacityDetail(),
+                            body.returnsMetrics(),
+                            null));
         }
 
         private Body readBody(ApiContext context, JsonReader json) {
             Parameters parameters = Parameters.readObject(json, allowed);
             try {
-                return new Body(ItemWrite.compile(context, kind, parameters, 1), parameters.capacityDetail, null);
+                return new Body(
+                        ItemWrite.compile(context, kind, parameters, 1),
+                        parameters.capacityDetail,
+                        parameters.returnsMetrics,
+                        null);
             } catch (ValidationException invalid) {
                 parameters.dialect = Dialect.LENIENT;
                 try {
                     return new Body(
                             ItemWrite.compile(context, kind, parameters, 1),
                             parameters.capacityDetail,
+                            parameters.returnsMetrics,
                             ApiError.VALIDATION.toResponse(invalid.getMessage()));
                 } catch (ApiException | ValidationException _) {
                     throw invalid;
@@ -93,6 +103,11 @@ public final class WriteItemRequest implements Runnable {
         if (body.capacityDetail().isRequested()) {
             WritePrograms.requireOldItemSize(operation.program());
         }
+        if (body.returnsMetrics()) {
+            collections = new ItemCollections(call);
+            collections.measureCollection(
+                    body.write().schema(), body.write().schema().getTable().name(), operation.key());
+        }
         TableDefinition table = body.write().schema().getTable();
         Database database = call.getDatabase(List.of(table.history().restorePoint()));
         WriteId requestId = call.createRequestId(table, operation.key());
@@ -107,7 +122,7 @@ public final class WriteItemRequest implements Runnable {
 
     private void handleResult(Result result) {
         if (result instanceof Result.Written written) {
-            respondWithAttributes(written);
+            ItemCollections.awaitSizes(collections, () -> respondWithAttributes(written));
         } else if (result instanceof Result.Absent && body.rejection() != null) {
             call.sendResponse(body.rejection());
 
@@ -127,15 +142,19 @@ public final class WriteItemRequest implements Runnable {
             case UPDATED_NEW -> selectUpdatedAttributes(written.newItem());
         };
         byte[] attributes = item == null || Items.isEmpty(item) ? null : item;
-        if (attributes == null && !body.capacityDetail().isRequested()) {
+        if (attributes == null && collections == null && !body.capacityDetail().isRequested()) {
             call.sendResponse(Response.EMPTY_JSON);
             return;
         }
         call.respondWithObject(json -> {
             Json.writeItemMember(json, "Attributes", attributes);
+            if (collections != null) {
+                collections.writeObject(json);
+            }
             if (body.capacityDetail().isRequested()) {
                 new ConsumedCapacity(body.capacityDetail())
                         .addUnits(body.write().schema(), written.writeUnits())
+                        .addIndexWrites(body.write().schema().getTable(), written.indexUnits())
                         .writeObject(json);
             }
         });

@@ -1,12 +1,15 @@
 package wold.gateway.api.parameter;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import wold.item.IndexDefinition;
 import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.item.KeySchema;
+import wold.item.TableDefinition;
 
 /** The capacity units of one request by DynamoDB's rules, for each table. They are reported, and limit nothing. */
 public final class ConsumedCapacity {
@@ -20,10 +23,10 @@ public final class ConsumedCapacity {
 
     private final Map<String, Double> unitsByTable = new LinkedHashMap<>();
 
-    /** The index that a Query or Scan has read, and its share of the table's units. */
-    private @Nullable String indexName;
+    /** The share of each index in its table's units. */
+    private final Map<IndexName, Double> unitsByIndex = new LinkedHashMap<>();
 
-    private double indexUnits;
+    private record IndexName(String tableName, boolean isGlobal, String name) {}
 
     /** The values of ReturnConsumedCapacity. */
     public enum Detail {
@@ -63,9 +66,28 @@ public final class ConsumedCapacity {
     }
 
     public ConsumedCapacity setIndexRead(IndexSchema index, int byteCount, boolean isConsistent) {
-        indexName = index.getDefinition().name();
-        indexUnits = computeReadUnits(byteCount, isConsistent);
-        return addUnits(index.getTableSchema(), indexUnits);
+        return addIndexUnits(
+                index.getTableSchema().getTable(), index.getDefinition(), computeReadUnits(byteCount, isConsistent));
+    }
+
+    /** Adds those of {@link wold.transaction.protocol.Result.Written#indexUnits} that belong to an index of {@code table}. */
+    public ConsumedCapacity addIndexWrites(TableDefinition table, List<Integer> indexUnits) {
+        for (IndexDefinition index : table.indexes()) {
+            for (int offset = 0; offset < indexUnits.size(); offset += 2) {
+                if (indexUnits.get(offset) == index.getKeySpaceId(table.id())) {
+                    addIndexUnits(table, index, indexUnits.get(offset + 1));
+                }
+            }
+        }
+        return this;
+    }
+
+    private ConsumedCapacity addIndexUnits(TableDefinition table, IndexDefinition index, double units) {
+        unitsByIndex.merge(
+                new IndexName(table.name(), index.isGlobal(), index.name()),
+                transactionUnitsName == null ? units : 2 * units,
+                Double::sum);
+        return addUnits(table.name(), units);
     }
 
     private static double computeReadUnits(int byteCount, boolean isConsistent) {
@@ -97,18 +119,28 @@ public final class ConsumedCapacity {
         unitsByTable.forEach((tableName, units) -> {
             writeUnits(json.writeStartObject().writeStringProperty("TableName", tableName), units);
             if (detail == Detail.INDEXES) {
+                double indexUnits = writeIndexes(json, tableName, false) + writeIndexes(json, tableName, true);
                 writeUnits(json.writeObjectPropertyStart("Table"), units - indexUnits);
                 json.writeEndObject();
-                if (indexName != null) {
-                    writeUnits(
-                            json.writeObjectPropertyStart("LocalSecondaryIndexes")
-                                    .writeObjectPropertyStart(indexName),
-                            indexUnits);
-                    json.writeEndObject().writeEndObject();
-                }
             }
             json.writeEndObject();
         });
+    }
+
+    /** Returns the sum of the units that it has written. */
+    private double writeIndexes(JsonGenerator json, String tableName, boolean isGlobal) {
+        var entries = unitsByIndex.entrySet().stream()
+                .filter(entry -> entry.getKey().tableName.equals(tableName) && entry.getKey().isGlobal == isGlobal)
+                .toList();
+        if (!entries.isEmpty()) {
+            json.writeObjectPropertyStart(isGlobal ? "GlobalSecondaryIndexes" : "LocalSecondaryIndexes");
+            for (var entry : entries) {
+                writeUnits(json.writeObjectPropertyStart(entry.getKey().name), entry.getValue());
+                json.writeEndObject();
+            }
+            json.writeEndObject();
+        }
+        return entries.stream().mapToDouble(Map.Entry::getValue).sum();
     }
 
     private void writeUnits(JsonGenerator json, double units) {

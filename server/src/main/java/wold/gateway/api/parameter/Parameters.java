@@ -75,6 +75,7 @@ public final class Parameters {
     public ReturnValues returnValues = ReturnValues.NONE;
     public boolean returnOldOnFailure;
     public boolean consistentRead;
+    public boolean returnsMetrics;
 
     public @Nullable Select select;
 
@@ -132,9 +133,9 @@ public final class Parameters {
         return json.readEnum(CAPACITY_DETAILS);
     }
 
-    /** Validates ReturnItemCollectionMetrics, which needs no action. */
-    public static void readMetricsOption(JsonReader json) {
-        json.readEnum(METRICS_REPORTS);
+    /** Returns whether ReturnItemCollectionMetrics requests them. */
+    public static boolean readMetricsOption(JsonReader json) {
+        return json.readEnum(METRICS_REPORTS) == Report.SIZE;
     }
 
     private static Parameter getParameter(JsonReader json, String name, Set<Parameter> allowed) {
@@ -163,7 +164,7 @@ public final class Parameters {
             case RETURN_VALUES_ON_FAILURE ->
                 returnOldOnFailure = json.readEnum(FAILURE_RETURN_VALUES) == ReturnValues.ALL_OLD;
             case RETURN_CAPACITY -> capacityDetail = readCapacityDetail(json);
-            case RETURN_METRICS -> readMetricsOption(json);
+            case RETURN_METRICS -> returnsMetrics = readMetricsOption(json);
             case CONSISTENT_READ -> consistentRead = json.readBoolean();
             case SELECT -> select = json.readEnum(ALL_SELECTS);
             case LIMIT -> limit = json.readInt(1, Integer.MAX_VALUE);

@@ -2,6 +2,7 @@ package wold.gateway.api.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -36,7 +37,7 @@ public final class CreateTableRequest implements Runnable {
         String tableName = null;
         List<Attribute<KeyRole>> roles = null;
         List<Attribute<KeyType>> types = null;
-        List<IndexSpecification> indexes = List.of();
+        List<IndexSpecification> indexes = new ArrayList<>();
         boolean deletionProtected = false;
         Map<String, String> tags = Map.of();
         var settings = new TableSettings();
@@ -45,7 +46,8 @@ public final class CreateTableRequest implements Runnable {
                 case "TableName" -> tableName = json.readString();
                 case "KeySchema" -> roles = KeyDefinitions.readRoles(json);
                 case "AttributeDefinitions" -> types = KeyDefinitions.readTypes(json);
-                case IndexSpecification.LIST_NAME -> indexes = IndexSpecification.readIndexes(json);
+                case IndexSpecification.LOCAL_LIST_NAME, IndexSpecification.GLOBAL_LIST_NAME ->
+                    indexes.addAll(IndexSpecification.readIndexes(json, name));
                 case "DeletionProtectionEnabled" -> deletionProtected = json.readBoolean();
                 case "Tags" -> tags = TagRequests.readTags(json);
                 default -> settings.readSetting(json, name);

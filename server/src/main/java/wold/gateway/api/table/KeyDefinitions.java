@@ -1,6 +1,8 @@
 package wold.gateway.api.table;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.api.parameter.Parameters;
@@ -13,6 +15,7 @@ import wold.item.ValidationException;
 /** Reads, validates and writes the members KeySchema and AttributeDefinitions, for a table and for its indexes. */
 final class KeyDefinitions {
     private static final int MAX_KEY_ATTRIBUTES = 2;
+    private static final int MAX_GLOBAL_KEYS_PER_ROLE = 4;
     private static final KeyType[] KEY_TYPES = {KeyType.B, KeyType.N, KeyType.S};
 
     enum KeyRole {
@@ -45,6 +48,46 @@ final class KeyDefinitions {
                     "Both the Hash Key and the Range Key element in the KeySchema have the same name");
         }
         return List.of(partitionKey, sortKey);
+    }
+
+    static List<Attribute<KeyRole>> readGlobalRoles(JsonReader json) {
+        return Parameters.readList(
+                json, 2 * MAX_GLOBAL_KEYS_PER_ROLE, _ -> readAttribute(json, "KeyType", KeyRole.values()));
+    }
+
+    static int countPartitionKeys(List<Attribute<KeyRole>> roles) {
+        return (int) roles.stream()
+                .takeWhile(role -> role.property() == KeyRole.HASH)
+                .count();
+    }
+
+    /** Returns the partition keys of a global index, and then its sort keys. */
+    static List<KeyAttribute> resolveGlobalKeys(List<Attribute<KeyRole>> roles, List<Attribute<KeyType>> types) {
+        int partitionKeyCount = countPartitionKeys(roles);
+        if (partitionKeyCount == 0 || (partitionKeyCount == 1 && roles.size() <= MAX_KEY_ATTRIBUTES)) {
+            return resolveKeys(roles, types);
+        }
+        if (Math.max(partitionKeyCount, roles.size() - partitionKeyCount) > MAX_GLOBAL_KEYS_PER_ROLE
+                || roles.stream().skip(partitionKeyCount).anyMatch(role -> role.property() == KeyRole.HASH)) {
+            throw new ValidationException(
+                    "Invalid KeySchema: A global index has up to %1$d HASH keys, followed by up to %1$d RANGE keys"
+                            .formatted(MAX_GLOBAL_KEYS_PER_ROLE));
+        }
+        if (roles.stream().map(Attribute::name).distinct().count() < roles.size()) {
+            throw new ValidationException("Invalid KeySchema: Two elements have the same name");
+        }
+        return roles.stream()
+                .map(role -> createKeyAttribute(role, role.property(), types))
+                .toList();
+    }
+
+    static void requireDistinctTypes(List<Attribute<KeyType>> types) {
+        Set<String> names = new HashSet<>();
+        for (Attribute<KeyType> type : types) {
+            if (!names.add(type.name())) {
+                throw ValidationException.createForParameter("Attribute Name is duplicated: " + type.name());
+            }
+        }
     }
 
     /** Throws if one of {@code types} is repeated, or defines no key of {@code table} or of its indexes. */

@@ -4,9 +4,11 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
 import wold.gateway.api.ApiError;
+import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
 import wold.gateway.api.Failures;
 import wold.gateway.api.TableSizes;
@@ -19,6 +21,7 @@ import wold.item.ValidationException;
 import wold.metadata.MapStatus;
 import wold.metadata.TableUpdate;
 import wold.metadata.TagBudget;
+import wold.metadata.rights.Right;
 import wold.transaction.client.Database;
 
 /** DescribeTable, ListTables, UpdateTable and DeleteTable. */
@@ -85,6 +88,9 @@ public final class TableRequests {
             @Nullable
             ConflictMode conflictMode;
 
+            List<IndexUpdate> indexes = List.of();
+
+            List<KeyDefinitions.Attribute<TableDefinition.KeyType>> types = List.of();
             boolean isEmpty = true;
         };
         var sharedSettings = new TableSettings();
@@ -93,6 +99,8 @@ public final class TableRequests {
             switch (name) {
                 case "DeletionProtectionEnabled" -> settings.deletionProtected = json.readBoolean();
                 case "ConflictMode" -> settings.conflictMode = json.readEnum(ConflictMode.values());
+                case "GlobalSecondaryIndexUpdates" -> settings.indexes = IndexUpdate.readUpdates(json);
+                case "AttributeDefinitions" -> settings.types = KeyDefinitions.readTypes(json);
                 default -> sharedSettings.readSetting(json, name);
             }
         });
@@ -102,15 +110,63 @@ public final class TableRequests {
         }
         TableUpdate otherUpdate = sharedSettings.createUpdate(call, settings.deletionProtected, settings.conflictMode);
         StreamSpecification stream = sharedSettings.getStream(target.name());
-        TableUpdate update = stream == null ? otherUpdate : new TableUpdate.StreamChange(stream.view(), otherUpdate);
-        return () -> updateTable(call, target, update, table -> {
+        if (!settings.indexes.isEmpty() && stream != null) {
+            throw new ValidationException("One UpdateTable request cannot change both a global index and the stream");
+        }
+        Consumer<TableDefinition> onUpdated = table -> {
             Runnable respond = () -> respondWithTable(call, "TableDescription", table, Map.of());
             if (sharedSettings.enablesAccessLog()) {
                 call.fenceShards(respond);
             } else {
                 respond.run();
             }
+        };
+        if (!settings.indexes.isEmpty()) {
+            return () -> readTableToChange(
+                    call,
+                    target,
+                    table -> updateIndex(
+                            call,
+                            table,
+                            () -> IndexUpdate.resolveUpdates(settings.indexes, table, settings.types, otherUpdate),
+                            onUpdated));
+        }
+        TableUpdate update = stream == null ? otherUpdate : new TableUpdate.StreamChange(stream.view(), otherUpdate);
+        return () -> updateTable(call, target, update, onUpdated);
+    }
+
+    private static void updateIndex(
+            Call call,
+            TableDefinition table,
+            Supplier<TableUpdate> resolveUpdate,
+            Consumer<TableDefinition> onUpdated) {
+        TableUpdate update;
+        try {
+            update = resolveUpdate.get();
+        } catch (ApiException e) {
+            call.sendResponse(e.toResponse());
+            return;
+        } catch (ValidationException e) {
+            call.sendResponse(ApiError.VALIDATION.toResponse(e.getMessage()));
+            return;
+        }
+        call.getCatalog().updateTable(table, update, onUpdated, status -> {
+            if (status == MapStatus.ALREADY_EXISTS) {
+                call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse(
+                        "The indexes of table " + table.name() + " changed during this request"));
+            } else if (status != MapStatus.OK) {
+                respondWithFailure(call, status, table.name());
+            }
         });
+    }
+
+    /** A duplicate key is data of the table, which only a key that may read items gets. */
+    private static TableDefinition omitDuplicateKeys(TableDefinition table) {
+        return table.withIndexes(table.indexes().stream()
+                .map(index -> index.status().duplicateKey() == null
+                        ? index
+                        : index.withStatus(index.id(), index.status().withoutDuplicateKey()))
+                .toList());
     }
 
     public static Runnable prepareDelete(Call call) {
@@ -222,7 +278,11 @@ public final class TableRequests {
                     .writeNumberProperty("SettingsVersion", table.history().settingsVersion());
             KeyDefinitions.writeRoles(json, table.listKeys(), 1);
             KeyDefinitions.writeTypes(json, table);
-            IndexSpecification.writeIndexes(json, table, tableArn, sizesByKeySpace);
+            IndexSpecification.writeIndexes(
+                    json,
+                    call.getAccessKey().rights().hasRight(Right.SCAN) ? table : omitDuplicateKeys(table),
+                    tableArn,
+                    sizesByKeySpace);
             TableSizes.Size size = sizesByKeySpace.get(table.id());
             if (size != null) {
                 json.writeNumberProperty("ItemCount", size.itemCount())

@@ -59,7 +59,7 @@ final class TableSettings {
             case ACCESS_LOGGED -> logsAccess = json.readBoolean();
             case "StreamSpecification" -> stream = StreamSpecification.readFrom(json);
 
-            // CreateTable reads its tags and local indexes itself. The tags of an existing table change through
+            // CreateTable reads its tags and indexes itself. The tags of an existing table change through
             // TagResource.
             case "Tags",
                     "GlobalSecondaryIndexes",

@@ -1,0 +1,89 @@
+package wold.transaction.index;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import wold.expression.Evaluation;
+import wold.expression.WriteEvaluator;
+import wold.item.HashRange;
+import wold.item.KeyLayout;
+import wold.runtime.ShardStore;
+import wold.transaction.participant.IndexChanges;
+import wold.transaction.participant.TailItems;
+import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.IndexRequest;
+import wold.transaction.protocol.IndexResult;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.protocol.Result;
+import wold.transaction.replica.ShardLeader;
+
+/** Answers the {@link IndexRequest}s for the shards that one loop leads. */
+public final class IndexRequests {
+    private final TailItems items;
+    private final IndexChanges indexChanges;
+    private final EntryWriter writer;
+    private final Backfills backfills;
+    private final WriteEvaluator evaluator = new WriteEvaluator();
+
+    public IndexRequests(TailItems items, IndexChanges indexChanges, EntryWriter writer, Backfills backfills) {
+        this.items = items;
+        this.indexChanges = indexChanges;
+        this.writer = writer;
+        this.backfills = backfills;
+    }
+
+    public void handleRequest(ShardLeader leader, Caller caller, IndexRequest request) {
+        switch (request) {
+            case IndexRequest.PredictEntries predict -> predictEntries(leader, caller, predict);
+            case IndexRequest.WriteEntries write -> writer.writeEntries(leader, caller, write);
+            case IndexRequest.Backfill backfill -> backfills.handleRequest(leader, caller, backfill.index());
+            case IndexRequest.DropIndexes drop -> {
+                leader.dropIndexesBelow(drop.minIndexId());
+                leader.replyAfterCommit(caller, new Result.Committed());
+            }
+            case IndexRequest.MeasureCollection measure ->
+                leader.sendReply(
+                        caller,
+                        new Result.Index(new IndexResult.CollectionSize(measureCollection(leader, measure.itemKey()))));
+        }
+    }
+
+    private static long measureCollection(ShardLeader leader, byte[] itemKey) {
+        long hash = Integer.toUnsignedLong((int) KeyLayout.getPrefix(itemKey));
+        var partition = new HashRange(hash, hash + 1);
+        return IntStream.rangeClosed(0, KeyLayout.MAX_INDEX_NUMBER)
+                .mapToLong(number -> leader.store.estimateStoredBytes(
+                        partition.createKeyRange(KeyLayout.getKeySpaceId(KeyLayout.getTableId(itemKey), number))))
+                .sum();
+    }
+
+    /** A write can only be accepted after the item's mark has ended, which is usually by a commit. So the pending value is assumed. */
+    @SuppressWarnings("ReferenceEquality")
+    private void predictEntries(ShardLeader leader, Caller caller, IndexRequest.PredictEntries predict) {
+        Operation operation = predict.operation();
+        byte[] key = operation.key();
+        List<Operation> entries = List.of();
+        if (!leader.isTableDropped(key)) {
+            byte[] item = items.findWriteMark(leader, key) == null
+                    ? items.getValue(leader, key)
+                    : items.getPendingValue(leader, key);
+            if (item == ShardStore.NOT_CACHED) {
+                items.loadItems(
+                        leader,
+                        List.of(key),
+                        operation.program().length,
+                        () -> predictEntries(leader, caller, predict));
+                return;
+            }
+            if (evaluator.evaluate(operation.program(), item) instanceof Evaluation.Write write) {
+                entries = indexChanges.predictEntries(operation, item, write.newItem());
+            }
+        }
+        int byteCount = PayloadSizes.getOperationBytes(entries);
+        leader.sendReply(
+                caller,
+                byteCount > predict.allowedBytes()
+                        ? new Result.Sizes(List.of(byteCount))
+                        : new Result.Index(new IndexResult.Predicted(entries)));
+    }
+}

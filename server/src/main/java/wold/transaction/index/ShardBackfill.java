@@ -1,0 +1,209 @@
+package wold.transaction.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteWriter;
+import wold.item.IndexSchema;
+import wold.item.IndexStatus;
+import wold.item.KeyLayout;
+import wold.item.Value;
+import wold.load.BackgroundQueue;
+import wold.routing.Router;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.transaction.client.RequestRouter;
+import wold.transaction.protocol.AddedIndex;
+import wold.transaction.protocol.EntryWrite;
+import wold.transaction.protocol.IndexRequest;
+import wold.transaction.protocol.IndexResult;
+import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Request;
+import wold.transaction.protocol.Result;
+import wold.transaction.replica.ShardLeader;
+
+/** Copies one shard's items into one global index during one term. It reads the applied state, and marks nothing. */
+final class ShardBackfill {
+    private static final int PAGE_ROWS = 4096;
+    private static final int PAGE_BYTES = 1 << 20;
+
+    private record Entry(Operation operation, int rowIndex) {}
+
+    private final Router router;
+    private final BackgroundQueue background;
+    private final RequestRouter requests;
+    private final ShardLeader leader;
+    private final IndexSchema index;
+
+    /** The items beyond the cursor that have their entries, because their page was incomplete. */
+    private final NavigableSet<byte[]> copiedKeys = new TreeSet<>(Arrays::compareUnsigned);
+
+    private @Nullable Value duplicateKey;
+
+    ShardBackfill(
+            Router router, BackgroundQueue background, RequestRouter requests, ShardLeader leader, IndexSchema index) {
+        this.router = router;
+        this.background = background;
+        this.requests = requests;
+        this.leader = leader;
+        this.index = index;
+    }
+
+    /** Returns whether the term has ended, or the index is deleted. */
+    boolean isCancelled() {
+        return !leader.isServing()
+                || leader.findAddedIndex(index.getDefinition().id()) == null;
+    }
+
+    boolean hasWork() {
+        return !isCancelled() && duplicateKey == null && findRemainingKeys() != null;
+    }
+
+    IndexResult.Progress getProgress() {
+        AddedIndex state = getState();
+        KeyRange keys = findRemainingKeys();
+        return new IndexResult.Progress(
+                leader.range,
+                keys == null ? 0 : KeyLayout.getPrefix(keys.end()) - KeyLayout.getPrefix(keys.start()),
+                new IndexStatus(
+                        IndexStatus.State.BACKFILLING, 0, state.indexedCount(), state.skippedCount(), duplicateKey));
+    }
+
+    /** {@code onFinished} gets whether no item of the page must be read again. */
+    void copyPage(Consumer<Boolean> onFinished) {
+        KeyRange keys = isCancelled() ? null : findRemainingKeys();
+        if (keys == null || leader.isTableDropped(keys.start())) {
+            onFinished.accept(false);
+            return;
+        }
+        long timestamp = leader.state.computeResolvedTimestamp();
+        leader.store.scan(
+                keys, false, PAGE_ROWS, PAGE_BYTES, rows -> new Page(keys, rows, onFinished).sendEntries(timestamp));
+    }
+
+    private AddedIndex getState() {
+        AddedIndex state = Objects.requireNonNull(
+                leader.findAddedIndex(index.getDefinition().id()));
+        return state.startHash() == leader.range.start()
+                ? state
+                : new AddedIndex(state.tableId(), state.indexId(), state.cursor(), leader.range.start(), 0, 0);
+    }
+
+    private @Nullable KeyRange findRemainingKeys() {
+        AddedIndex state = getState();
+        KeyRange keys = leader.range.createKeyRange(state.tableId());
+        if (Arrays.compareUnsigned(state.cursor(), keys.end()) >= 0) {
+            return null;
+        }
+        return keys.contains(state.cursor()) ? new KeyRange(state.cursor(), keys.end()) : keys;
+    }
+
+    private final class Page {
+        private final KeyRange keys;
+        private final List<Row> rows;
+        private final Consumer<Boolean> onFinished;
+        private final BitSet indexedRows = new BitSet();
+        private final BitSet skippedRows = new BitSet();
+        private final BitSet failedRows = new BitSet();
+        private int valueBytes;
+        private int pendingCount = 1;
+
+        Page(KeyRange keys, List<Row> rows, Consumer<Boolean> onFinished) {
+            this.keys = keys;
+            this.rows = rows;
+            this.onFinished = onFinished;
+        }
+
+        void sendEntries(long timestamp) {
+            var scratch = new ByteWriter(256);
+            var entriesByShard = new HashMap<Integer, List<Entry>>();
+            for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+                byte[] item = rows.get(rowIndex).value();
+                byte[] key = index.findEntryKey(item);
+                valueBytes += item.length;
+                indexedRows.set(rowIndex, key != null);
+                skippedRows.set(rowIndex, key == null && index.hasAllKeys(item));
+                if (key != null && !copiedKeys.contains(rows.get(rowIndex).key())) {
+                    byte[] program = EntryWrite.create(index, item, index.projectItem(item), false)
+                            .encode(1, scratch);
+                    entriesByShard
+                            .computeIfAbsent(router.getRanges().getShardOfKey(key), _ -> new ArrayList<>())
+                            .add(new Entry(new Operation(key, program), rowIndex));
+                }
+            }
+            background.chargeBytes(valueBytes);
+            pendingCount += entriesByShard.size();
+            entriesByShard.forEach((shard, entries) -> {
+                if (index.getDefinition().isUnique()) {
+                    entries.sort(Comparator.comparing(entry -> entry.operation.key(), Arrays::compareUnsigned));
+                }
+                var request = new IndexRequest.WriteEntries(
+                        timestamp, entries.stream().map(Entry::operation).toList());
+                requests.sendRequest(shard, new Request.Index(request), result -> handleResult(entries, result));
+            });
+            countDown();
+        }
+
+        private void handleResult(List<Entry> entries, Result result) {
+            if (result instanceof Result.Index(IndexResult.EntriesWritten written)) {
+                written.outdatedIndexes().forEach(entryIndex -> failedRows.set(entries.get(entryIndex).rowIndex));
+                for (int entryIndex : written.duplicateIndexes()) {
+                    int rowIndex = entries.get(entryIndex).rowIndex;
+                    failedRows.set(rowIndex);
+                    duplicateKey =
+                            Value.wrap(index.extractIndexKey(rows.get(rowIndex).value()));
+                }
+            } else {
+                entries.forEach(entry -> failedRows.set(entry.rowIndex));
+            }
+            countDown();
+        }
+
+        private void countDown() {
+            if (--pendingCount == 0) {
+                boolean canAppend = !isCancelled() && leader.isAcceptingWork();
+                if (canAppend) {
+                    advanceCursor();
+                }
+                onFinished.accept(canAppend && failedRows.isEmpty());
+            }
+        }
+
+        private void advanceCursor() {
+            int rowCount = failedRows.isEmpty() ? rows.size() : failedRows.nextSetBit(0);
+            boolean isLastPage = rows.size() < PAGE_ROWS && valueBytes < PAGE_BYTES;
+            byte[] cursor = rowCount < rows.size()
+                    ? rows.get(rowCount).key()
+                    : isLastPage
+                            ? keys.end()
+                            : KeyRange.getSuccessor(rows.getLast().key());
+            copiedKeys.headSet(cursor).clear();
+            indexedRows.stream()
+                    .filter(rowIndex -> rowIndex > rowCount && !failedRows.get(rowIndex))
+                    .forEach(rowIndex -> copiedKeys.add(rows.get(rowIndex).key()));
+            if (rowCount > 0 || rows.isEmpty()) {
+                // The child of a split during this page counts its own rows.
+                int ownCount = (int) rows.stream()
+                        .limit(rowCount)
+                        .filter(row -> leader.range.containsHash((int) KeyLayout.getPrefix(row.key())))
+                        .count();
+                AddedIndex state = getState();
+                leader.appendIndex(new AddedIndex(
+                        state.tableId(),
+                        state.indexId(),
+                        cursor,
+                        state.startHash(),
+                        state.indexedCount() + indexedRows.get(0, ownCount).cardinality(),
+                        state.skippedCount() + skippedRows.get(0, ownCount).cardinality()));
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package wold.transaction.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.expression.WritePrograms;
+import wold.item.IndexSchema;
+import wold.item.Value;
+
+/**
+ * The program of an operation on an entry of a global index.
+ *
+ * @param value null for a deletion
+ * @param indexName empty unless the index is unique
+ * @param ownerKeys for a unique index, the key attributes of the items whose entry may be replaced. None if two actions claim the entry.
+ * @param keepsKey whether the item has this unique entry already
+ */
+public record EntryWrite(byte @Nullable [] value, String indexName, List<byte[]> ownerKeys, boolean keepsKey) {
+    /** {@code item} has at least the table's key attributes. */
+    public static EntryWrite create(IndexSchema index, byte[] item, byte @Nullable [] value, boolean keepsKey) {
+        return index.getDefinition().isUnique()
+                ? new EntryWrite(
+                        value,
+                        index.getDefinition().name(),
+                        List.of(index.getTableSchema().extractKeyAttributes(item)),
+                        keepsKey)
+                : new EntryWrite(value, "", List.of(), false);
+    }
+
+    public static EntryWrite decode(byte[] program) {
+        var reader = new ByteReader(program);
+        reader.skip(WritePrograms.HEADER_BYTES);
+        byte[] value = reader.readNullableBytes();
+        return reader.hasRemaining()
+                ? new EntryWrite(
+                        value,
+                        new String(reader.readBytes(), StandardCharsets.UTF_8),
+                        FieldCodec.readList(reader, ByteReader::readBytes),
+                        reader.readBoolean())
+                : new EntryWrite(value, "", List.of(), false);
+    }
+
+    /** {@code operationCount} is that of the whole attempt. */
+    public byte[] encode(int operationCount, ByteWriter scratch) {
+        WritePrograms.writeEntryHeader(scratch.truncate(0), value != null, operationCount)
+                .writeNullableBytes(value);
+        if (!indexName.isEmpty()) {
+            FieldCodec.writeList(
+                    scratch.writeBytes(indexName.getBytes(StandardCharsets.UTF_8)), ownerKeys, ByteWriter::writeBytes);
+            scratch.writeBoolean(keepsKey);
+        }
+        return scratch.toByteArray();
+    }
+
+    /** Combines two actions' writes of one unique entry, so that an item can take the key that another gives up. */
+    public EntryWrite mergeWith(EntryWrite other) {
+        return new EntryWrite(
+                value == null ? other.value : value,
+                indexName,
+                isClaimedTwice() || (value != null && other.value != null)
+                        ? List.of()
+                        : Stream.concat(ownerKeys.stream(), other.ownerKeys.stream())
+                                .toList(),
+                false);
+    }
+
+    public boolean isClaimedTwice() {
+        return !indexName.isEmpty() && ownerKeys.isEmpty();
+    }
+
+    /** Returns whether {@code entry}, the stored value, belongs to an item of this write. */
+    public boolean ownsEntry(byte[] entry) {
+        return indexName.isEmpty()
+                || ownerKeys.stream().anyMatch(key -> hasMembers(Value.wrap(entry), Value.wrap(key)));
+    }
+
+    private static boolean hasMembers(Value map, Value members) {
+        for (Value name = members.getFirstChild(); name != null; name = members.getNextChild(name.getMemberValue())) {
+            if (!name.getMemberValue().equals(map.findMember(name))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
