@@ -196,11 +196,13 @@ public final class Node implements AutoCloseable {
                 .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
     }
 
-    /** Any thread may call it. Throws {@link IllegalArgumentException} unless {@code query} names only data shards. */
+    /** Any thread may call it. Throws {@link IllegalArgumentException} unless {@code query} names only data shards and children of splits. */
     public CompletableFuture<List<AttemptRecords>> scanAttempts(
             AttemptQuery query, Function<byte[], String> formatKey) {
         for (int shard : query.shards()) {
-            if (!getRanges().isDataShard(shard)) {
+            if (shard < 0
+                    || shard >= getRanges().getGroupCount()
+                    || shard == getRanges().getMetadataShard()) {
                 throw new IllegalArgumentException("shard=" + shard + " is not a data shard");
             }
         }

@@ -86,7 +86,9 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--loops", description = "Event loops per local node.")
     private int loopCount = 2;
 
-    @Option(names = "--shards", description = "Shards of the local cluster.")
+    @Option(
+            names = "--shards",
+            description = "The initial shards of the local cluster. The random schedule splits some.")
     private int shardCount = 64;
 
     @Option(names = "--base-port", description = "The first port of the local cluster. Default: a free range.")

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import wold.item.ShardSplit;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.ClusterFile.Node;
@@ -83,7 +84,8 @@ record NodeInspector(LocalCluster cluster, CheckRun run) {
         }
         return status.isSettled()
                 && status.listProblems().isEmpty()
-                && Objects.requireNonNull(status.placement()).moveCount() == 0;
+                && Objects.requireNonNull(status.placement()).moveCount() == 0
+                && status.placement().splits().stream().noneMatch(ShardSplit::isUnfinished);
     }
 
     private static List<String> fetchPendingGauges(Node node) {

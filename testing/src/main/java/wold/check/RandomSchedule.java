@@ -42,12 +42,14 @@ final class RandomSchedule {
     private final ClusterFaultInjector faults;
     private final NamedSchedules namedSchedules;
     private final SplittableRandom random;
+    private final ShardSplitter splitter;
 
     RandomSchedule(NamedSchedules namedSchedules, long seed) {
         this.namedSchedules = namedSchedules;
         run = namedSchedules.run();
         faults = namedSchedules.faults();
         random = new SplittableRandom(seed);
+        splitter = new ShardSplitter(namedSchedules.inspector().cluster(), run, new SplittableRandom(~seed));
     }
 
     /** Runs every kind of episode once before it repeats one, and starts none after {@code duration}. */
@@ -59,6 +61,7 @@ final class RandomSchedule {
                 Collections.addAll(remaining, Episode.values());
                 Collections.shuffle(remaining, random);
             }
+            splitter.startSplits();
             runEpisode(remaining.removeLast());
             faults.endFaults();
             namedSchedules.inspector().waitUntilRecovered();

@@ -83,7 +83,8 @@ public record FaultPlan(
                 scheduler.drawLogUniform(80 * MILLISECOND, SECOND),
                 scheduler.drawLogUniform(300 * MILLISECOND, 4 * SECOND),
                 scheduler.drawElement(List.of(0.0, 0.5, 0.9)),
-                scheduler.drawElement(List.of("", "", "raft.", "coordinator.", "participant.", "storage.", "client.")),
+                scheduler.drawElement(
+                        List.of("", "", "raft.", "coordinator.", "participant.", "storage.", "client.", "split.")),
                 scheduler.drawChance(0.6),
                 losesMachines,
                 losesMachines && !changesMembers,

@@ -1,0 +1,275 @@
+package wold.simulation.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
+import static wold.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wold.item.Digest;
+import wold.item.HashRange;
+import wold.item.KeyLayout;
+import wold.item.ShardRanges;
+import wold.item.ShardSplit.Phase;
+import wold.metadata.ClusterSettings;
+import wold.metadata.MapCommand;
+import wold.runtime.KeyRange;
+import wold.runtime.Row;
+import wold.simulation.ClusterInspector;
+import wold.simulation.RecordingClient;
+import wold.simulation.RecordingClient.Write;
+import wold.simulation.Scenario;
+import wold.simulation.SimulatedCluster;
+import wold.simulation.SimulatedMachine;
+import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.simulation.fault.SplitDriver;
+import wold.transaction.backup.SnapshotClient;
+import wold.transaction.backup.SnapshotResult;
+
+/** Shard 0, which has the tokens of {@link Scenario#createTransaction}, splits into itself and {@link #CHILD}. */
+class SplitTest {
+    private static final int PARENT = Scenario.COORDINATOR_SHARD;
+    private static final int CHILD = 4;
+    private static final Digest SNAPSHOT_TOKEN = RecordingClient.computeDigest("snapshot");
+
+    private final Scenario scenario = new Scenario();
+    private final SimulatedCluster cluster = scenario.cluster;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "split.afterBatchAppended",
+                "split.afterDrainStart",
+                "split.afterSplitAppended",
+                "split.afterSplitApplied",
+                "split.afterActivation",
+                "split.beforeFinish"
+            })
+    void appliesEachResendOnceAfterTheLeaderDiesAt(String faultPoint) {
+        Map<String, Write> writeByKey = new LinkedHashMap<>();
+        for (int index = 0; index < 24; index++) {
+            String key = scenario.createKey(PARENT);
+            writeByKey.put(key, index % 2 == 0 ? scenario.createTransaction(key) : scenario.createPlainWrite(key));
+            scenario.commitWrite(SITE_B, writeByKey.get(key));
+        }
+
+        cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals(faultPoint), machine -> machine.killProcess(3 * SECOND));
+        startSplit(PARENT);
+        waitForPhase(CHILD, Phase.FINISHED);
+
+        assertThat(cluster.faultPoints.isArmed()).isFalse();
+        writeByKey.forEach((key, write) -> {
+            scenario.commitWrite(SITE_C, write);
+            scenario.assertApplied(key, write);
+        });
+        scenario.finishScenario();
+    }
+
+    @Test
+    void handsOverNoKeyWithAnUnresolvedVote() {
+        String key = createChildKey(Scenario.REMOTE_SHARD);
+        Runnable deliverMessages = scenario.dropMessages(
+                Scenario.RESOLVE,
+                Scenario.ORPHAN_QUERY,
+                Scenario.OUTCOME_QUERY,
+                Scenario.WATERMARK_REPORT,
+                Scenario.VOTE_REPORT);
+        Write write = scenario.createTransaction(key, scenario.createKey(PARENT));
+
+        scenario.startWrite(SITE_A, write, _ -> {});
+
+        startSplit(Scenario.REMOTE_SHARD);
+        scenario.scheduler.runFor(8 * SECOND);
+        assertThat(getRanges().isDataShard(CHILD)).isFalse();
+        deliverMessages.run();
+        waitForPhase(CHILD, Phase.FINISHED);
+
+        scenario.commitWrite(SITE_B, write);
+        scenario.assertApplied(key, write);
+        scenario.finishScenario();
+    }
+
+    @Test
+    void deletesTheParentsCopyInTheNextCheckpoint() {
+        String key = createChildKey(PARENT);
+        scenario.commitWrite(SITE_A, scenario.createTransaction(key));
+
+        startSplit(PARENT);
+        waitForPhase(CHILD, Phase.FINISHED);
+        scenario.scheduler.runFor(65 * SECOND);
+
+        assertThat(countRows(PARENT, key)).containsExactly(0, 0, 0);
+        assertThat(countRows(CHILD, key)).containsExactly(1, 1, 1);
+    }
+
+    @Test
+    void abandonsASplitWhoseChildLacksAVoterAndRepeatsItAfterADelay() {
+        String key = createChildKey(PARENT);
+        Write write = scenario.createTransaction(key);
+        scenario.commitWrite(SITE_A, write);
+        Runnable deliverEntries = dropReplicationToSiteC(CHILD);
+
+        startSplit(PARENT);
+        waitForPhase(CHILD, Phase.ABANDONED);
+        deliverEntries.run();
+        scenario.simulation.waitUntilQuiescent();
+        assertThat(scenario.simulation.inspector.listReplicas(CHILD)).isEmpty();
+
+        // Four nodes per site exceed the share of each of the three shards.
+        setSettings(Map.of("max_shards", 6));
+        Stream.generate(() -> cluster.addMachine(SITE_C)).limit(2).forEach(SimulatedMachine::startProcess);
+        scenario.scheduler.runFor(20 * SECOND);
+        assertThat(getRanges().getDataShardCount()).isEqualTo(5);
+        assertThat(getRanges().getRange(PARENT)).isEqualTo(cluster.ranges.getRange(PARENT));
+        scenario.waitUntil("the parent has split", () -> getRanges().getDataShardCount() == 6);
+
+        scenario.assertApplied(key, write);
+        scenario.finishScenario();
+    }
+
+    @Test
+    void splitsABusyShardUpToMaxShards() {
+        setSettings(Map.of("max_shards", 4, "split_entries_per_second", 10));
+
+        for (int count = 0; count < 70 * 10; count++) {
+            scenario.startWrite(SITE_A, scenario.createTransaction(scenario.createKey(PARENT)), _ -> {});
+            scenario.scheduler.runFor(SECOND / 10);
+        }
+
+        assertThat(getRanges().getSplits()).singleElement().satisfies(split -> {
+            assertThat(split.parent()).isEqualTo(PARENT);
+            assertThat(split.phase()).isEqualTo(Phase.FINISHED);
+        });
+        scenario.finishScenario();
+    }
+
+    @Test
+    void waitsForTheReleaseOfASnapshot() {
+        scenario.commitWrite(SITE_A, scenario.createTransaction(createChildKey(PARENT)));
+        createSnapshot();
+
+        startSplit(PARENT);
+        scenario.scheduler.runFor(30 * SECOND);
+        assertThat(getRanges().isDataShard(CHILD)).isFalse();
+        var _ = callSnapshots((snapshots, answer) -> snapshots.releaseShards(SNAPSHOT_TOKEN, 0, 3, answer));
+
+        waitForPhase(CHILD, Phase.FINISHED);
+        scenario.finishScenario();
+    }
+
+    @Test
+    void listsNoncesByOrdinalAfterSplitsFinishOutOfOrder() {
+        int tableId = KeyLayout.getTableId(scenario.client.model.getEncodedKey(scenario.createKey(PARENT)));
+        Runnable deliverEntries = dropReplicationToSiteC(CHILD);
+        startSplit(PARENT);
+        waitForPhase(CHILD, Phase.COPYING);
+        startSplit(Scenario.REMOTE_SHARD);
+        waitForPhase(CHILD + 1, Phase.FINISHED);
+        deliverEntries.run();
+        waitForPhase(CHILD, Phase.FINISHED);
+        scenario.simulation.waitUntilQuiescent();
+
+        int epoch = createSnapshot();
+        List<Long> nonces = ((SnapshotResult.Described)
+                        callSnapshots((snapshots, answer) -> snapshots.describeSnapshot(SNAPSHOT_TOKEN, answer)))
+                .cutNonces();
+
+        assertThat(getRanges().streamDataShards()).containsExactly(0, 1, 2, CHILD + 1, CHILD);
+        for (int ordinal = 0; ordinal < 5; ordinal++) {
+            long nonce = nonces.get(ordinal);
+            KeyRange keys =
+                    getRanges().getRange(getRanges().getShardOfOrdinal(ordinal)).createKeyRange(tableId);
+            assertThat(callSnapshots((snapshots, answer) -> snapshots.readPage(epoch, nonce, keys, 1, answer)))
+                    .isInstanceOf(SnapshotResult.Page.class);
+        }
+    }
+
+    private ShardRanges getRanges() {
+        return SplitDriver.findNewestRanges(cluster);
+    }
+
+    private void startSplit(int shard) {
+        SplitDriver.startSplit(cluster.listLoops().getFirst(), shard);
+    }
+
+    private void setSettings(Map<String, Integer> valueByName) {
+        SplitDriver.sendCommand(
+                cluster.listLoops().getFirst(), new MapCommand.UpdateSettings(new ClusterSettings(valueByName)));
+    }
+
+    private void waitForPhase(int child, Phase phase) {
+        scenario.waitUntil(
+                "child=" + child + " reaches phase=" + phase,
+                () -> getRanges().getSplits().stream()
+                        .anyMatch(split -> split.child() == child && split.phase() == phase));
+    }
+
+    /** Returns a key in the upper half of the range of {@code shard}. */
+    private String createChildKey(int shard) {
+        HashRange range = cluster.ranges.getRange(shard);
+        var upperHalf = new HashRange(range.start() + range.getLength() / 2, range.end());
+        return Stream.generate(() -> scenario.createKey(shard))
+                .filter(key ->
+                        upperHalf.containsHash((int) KeyLayout.getPrefix(scenario.client.model.getEncodedKey(key))))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Runnable dropReplicationToSiteC(int shard) {
+        return cluster.network.addFilter((_, receiver, type, address) ->
+                receiver.site == SITE_C && address == shard && Scenario.isRaftMessage(type)
+                        ? MessageFilter.DROP
+                        : MessageFilter.PASS);
+    }
+
+    /** Returns the number of stored rows of {@code key} in each replica of {@code shard}. */
+    private List<Integer> countRows(int shard, String key) {
+        byte[] encodedKey = scenario.client.model.getEncodedKey(key);
+        List<Integer> rowCounts = new ArrayList<>();
+        for (ClusterInspector.Replica replica : scenario.simulation.inspector.listReplicas(shard)) {
+            List<Row> rows = cluster.awaitResult(
+                    () -> "no rows of shard=" + shard,
+                    callback -> replica.loop()
+                            .execute(() -> replica.loop()
+                                    .getNodeLoop()
+                                    .getStorage()
+                                    .getStore(shard)
+                                    .scan(
+                                            new KeyRange(encodedKey, KeyRange.getSuccessor(encodedKey)),
+                                            false,
+                                            2,
+                                            1 << 20,
+                                            callback)));
+            rowCounts.add(rows.size());
+        }
+        return rowCounts;
+    }
+
+    private int createSnapshot() {
+        return ((SnapshotResult.Created)
+                        callSnapshots((snapshots, answer) -> snapshots.createSnapshot(SNAPSHOT_TOKEN, 60_000, answer)))
+                .epoch();
+    }
+
+    private SnapshotResult callSnapshots(BiConsumer<SnapshotClient, Consumer<SnapshotResult>> call) {
+        return cluster.awaitResult(
+                () -> "a snapshot request has no answer",
+                callback -> cluster.<SnapshotResult>repeatCall(
+                        SimulatedCluster.ANY_MACHINE,
+                        (loop, answer) ->
+                                call.accept(loop.getNodeLoop().getTransactions().getSnapshots(), answer),
+                        result -> result != SnapshotResult.Failure.UNAVAILABLE,
+                        callback));
+    }
+}
