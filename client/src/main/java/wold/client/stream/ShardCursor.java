@@ -1,5 +1,6 @@
 package wold.client.stream;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,21 +20,42 @@ final class ShardCursor {
         this.startTimestamp = startTimestamp;
     }
 
-    ShardPage readPage(int limit) throws InterruptedException {
-        ShardPage page;
+    /** Reads a page of up to {@code limit} records for each cursor, in one request. */
+    static List<ShardPage> readPages(List<ShardCursor> cursors, int limit) throws InterruptedException {
+        List<ShardPage> pages;
         try {
-            page = stream.readPage(iterator == null ? createIterator() : iterator, limit);
+            pages = requestPages(cursors, limit);
         } catch (AwsServiceException e) {
             if (!"ExpiredIteratorException".equals(e.awsErrorDetails().errorCode())) {
                 throw e;
             }
-            page = stream.readPage(createIterator(), limit);
+            cursors.forEach(cursor -> cursor.iterator = null);
+            pages = requestPages(cursors, limit);
         }
+        for (int index = 0; index < cursors.size(); index++) {
+            cursors.get(index).advancePast(pages.get(index));
+        }
+        return pages;
+    }
+
+    private static List<ShardPage> requestPages(List<ShardCursor> cursors, int limit) throws InterruptedException {
+        List<String> iterators = new ArrayList<>();
+        for (ShardCursor cursor : cursors) {
+            iterators.add(cursor.iterator == null ? cursor.createIterator() : cursor.iterator);
+        }
+        return ShardPage.parseResponse(
+                cursors.stream().map(cursor -> cursor.stream.tableName()).toList(),
+                cursors.get(0)
+                        .stream
+                        .connection()
+                        .callOperation("GetRecords", Map.of("ShardIterators", iterators, "Limit", limit)));
+    }
+
+    private void advancePast(ShardPage page) {
         iterator = page.nextIterator();
         lastRecord = page.records().isEmpty()
                 ? lastRecord
                 : page.records().get(page.records().size() - 1);
-        return page;
     }
 
     /** Returns the cursors that continue this ended shard; none if its stream is disabled. */

@@ -10,7 +10,7 @@ import software.amazon.awssdk.thirdparty.jackson.core.JsonFactory;
 import software.amazon.awssdk.thirdparty.jackson.core.JsonParser;
 import software.amazon.awssdk.thirdparty.jackson.core.JsonToken;
 
-/** A response of GetRecords. {@code nextIterator} is null at the shard's end. */
+/** A page of GetRecords. {@code nextIterator} is null at the shard's end. */
 record ShardPage(
         List<StreamRecord> records,
         long resolvedTimestamp,
@@ -18,29 +18,45 @@ record ShardPage(
         @Nullable String nextIterator) {
     private static final JsonFactory FACTORY = new JsonFactory();
 
-    static ShardPage parseResponse(String tableName, byte[] body) {
-        List<StreamRecord> records = new ArrayList<>();
-        long resolvedTimestamp = 0;
-        boolean hasMore = false;
-        String nextIterator = null;
+    /** {@code tableNames} has the table of each page. */
+    static List<ShardPage> parseResponse(List<String> tableNames, byte[] body) {
+        List<ShardPage> pages = new ArrayList<>();
         try (JsonParser parser = FACTORY.createParser(body)) {
             parser.nextToken();
             for (String name; (name = parser.nextFieldName()) != null; ) {
                 parser.nextToken();
-                switch (name) {
-                    case "Records" -> {
-                        while (parser.nextToken() == JsonToken.START_OBJECT) {
-                            records.add(parseRecord(tableName, body, parser));
-                        }
-                    }
-                    case "ResolvedTimestamp" -> resolvedTimestamp = Long.parseLong(parser.getText());
-                    case "HasMoreRecords" -> hasMore = parser.getBooleanValue();
-                    case "NextShardIterator" -> nextIterator = parser.getText();
-                    default -> parser.skipChildren();
+                if (!name.equals("Pages")) {
+                    parser.skipChildren();
+                    continue;
+                }
+                while (parser.nextToken() == JsonToken.START_OBJECT) {
+                    pages.add(parsePage(tableNames.get(pages.size()), body, parser));
                 }
             }
         } catch (IOException e) {
             throw SdkClientException.create("cannot parse a response of GetRecords", e);
+        }
+        return pages;
+    }
+
+    private static ShardPage parsePage(String tableName, byte[] body, JsonParser parser) throws IOException {
+        List<StreamRecord> records = new ArrayList<>();
+        long resolvedTimestamp = 0;
+        boolean hasMore = false;
+        String nextIterator = null;
+        for (String name; (name = parser.nextFieldName()) != null; ) {
+            parser.nextToken();
+            switch (name) {
+                case "Records" -> {
+                    while (parser.nextToken() == JsonToken.START_OBJECT) {
+                        records.add(parseRecord(tableName, body, parser));
+                    }
+                }
+                case "ResolvedTimestamp" -> resolvedTimestamp = Long.parseLong(parser.getText());
+                case "HasMoreRecords" -> hasMore = parser.getBooleanValue();
+                case "NextShardIterator" -> nextIterator = parser.getText();
+                default -> parser.skipChildren();
+            }
         }
         return new ShardPage(records, resolvedTimestamp, hasMore, nextIterator);
     }

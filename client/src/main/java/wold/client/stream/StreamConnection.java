@@ -56,12 +56,16 @@ public final class StreamConnection {
         this.httpClient = httpClient;
     }
 
-    /** Each of {@code members} is a string or an integer. Throws the last error after the retry period. */
+    /** Each of {@code members} is a string, an integer or a list of strings. Throws the last error after the retry period. */
     byte[] callOperation(String operation, Map<String, ?> members) throws InterruptedException {
         JsonWriter json = JsonWriter.create().writeStartObject();
         members.forEach((name, value) -> {
             if (value instanceof Integer number) {
                 json.writeFieldName(name).writeValue(number.intValue());
+            } else if (value instanceof List<?> elements) {
+                json.writeFieldName(name).writeStartArray();
+                elements.forEach(element -> json.writeValue(String.valueOf(element)));
+                json.writeEndArray();
             } else {
                 json.writeFieldName(name).writeValue(String.valueOf(value));
             }

@@ -68,11 +68,6 @@ record TableStream(
                 .text();
     }
 
-    ShardPage readPage(String iterator, int limit) throws InterruptedException {
-        return ShardPage.parseResponse(
-                tableName, connection.callOperation("GetRecords", Map.of("ShardIterator", iterator, "Limit", limit)));
-    }
-
     private static JsonNode parseMember(byte[] response, String name) {
         return JsonNode.parser().parse(response).field(name).orElseThrow();
     }

@@ -8,9 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.Delayed;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -21,10 +25,19 @@ import software.amazon.awssdk.core.exception.SdkException;
  * every shard's resolved timestamp has reached it. One thread at a time may call it. A table is given by its name, or by the ARN of one of its streams.
  */
 public final class TransactionReader implements AutoCloseable {
-    private static final int THREAD_COUNT = 64;
+    private static final int THREAD_COUNT = 32;
+
+    /** The limit of GetRecords. */
+    private static final int MAX_SHARDS_PER_REQUEST = 16;
+
+    /** A node's loop writes a response at once, so this bounds the delay of its other requests. */
+    private static final int MAX_RECORDS_PER_REQUEST = 4_096;
 
     /** A shard without further records is read again after this time. */
-    private static final long POLL_INTERVAL_MILLIS = 100;
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Polls start at multiples of it, so that many shards share a request. */
+    private static final long POLL_ALIGNMENT_NANOS = POLL_INTERVAL_NANOS / 4;
 
     /** Over all shards. A shard that holds back the next transaction can exceed its share. */
     private static final int MAX_BUFFERED_RECORD_COUNT = 200_000;
@@ -56,7 +69,25 @@ public final class TransactionReader implements AutoCloseable {
         }
     }
 
-    private final ScheduledExecutorService executor = createExecutor();
+    /** A shard that no thread is reading.  */
+    private record Read(Shard shard, long dueNanos) implements Delayed {
+        @Override
+        public long getDelay(TimeUnit unit) {
+            return unit.convert(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        public int compareTo(Delayed other) {
+            return Long.signum(dueNanos - ((Read) other).dueNanos);
+        }
+    }
+
+    private final ExecutorService executor = createExecutor();
+    private final DelayQueue<Read> reads = new DelayQueue<>();
+
+    /** One thread at a time takes reads, so that they share a request. */
+    private final Lock batchLock = new ReentrantLock();
+
     private final List<Shard> shards = new ArrayList<>();
     private final int pageLimit;
     private StreamPosition position;
@@ -76,7 +107,11 @@ public final class TransactionReader implements AutoCloseable {
                             shardId -> shards.add(new Shard(new ShardCursor(stream, shardId, deliveredTimestamp + 1))));
         }
         pageLimit = Math.max(1, Math.min(1000, MAX_BUFFERED_RECORD_COUNT / shards.size()));
-        shards.forEach(shard -> scheduleRead(shard, 0));
+        long nowNanos = System.nanoTime();
+        shards.forEach(shard -> reads.add(new Read(shard, nowNanos)));
+        for (int index = 0; index < THREAD_COUNT; index++) {
+            executor.execute(this::readShards);
+        }
     }
 
     public static TransactionReader openReader(StreamConnection connection, List<String> tables, Start start)
@@ -155,6 +190,7 @@ public final class TransactionReader implements AutoCloseable {
         deliveredTimestamp = resolvedTimestamp;
         position = new StreamPosition(position.streamsId(), resolvedTimestamp, StreamPosition.LAST_ID);
         List<StreamRecord> records = new ArrayList<>();
+        List<Read> resumedReads = new ArrayList<>();
         for (Shard shard : shards) {
             shard.records.removeIf(record -> {
                 boolean isComplete = record.commitTimestamp <= resolvedTimestamp;
@@ -166,9 +202,10 @@ public final class TransactionReader implements AutoCloseable {
             });
             if (shard.isPaused && !mustPause(shard)) {
                 shard.isPaused = false;
-                scheduleRead(shard, 0);
+                resumedReads.add(new Read(shard, System.nanoTime()));
             }
         }
+        reads.addAll(resumedReads);
         records.sort(ORDER);
         List<StreamTransaction> transactions = new ArrayList<>();
         for (int start = 0, end = 0; start < records.size(); start = end) {
@@ -193,27 +230,53 @@ public final class TransactionReader implements AutoCloseable {
                 && shard.resolvedTimestamp > deliveredTimestamp;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The task records its own failure.
-    private void scheduleRead(Shard shard, long delayMillis) {
-        executor.schedule(
-                () -> {
-                    try {
-                        long startNanos = System.nanoTime();
-                        ShardPage page = shard.cursor.readPage(pageLimit);
-                        addPage(
-                                shard,
-                                page,
-                                page.nextIterator() == null ? shard.cursor.openChildren() : List.of(),
-                                startNanos);
-                    } catch (InterruptedException | RuntimeException | Error e) {
-                        recordFailure(e);
-                    }
-                },
-                delayMillis,
-                TimeUnit.MILLISECONDS);
+    private void readShards() {
+        try {
+            while (true) {
+                List<Shard> batch = takeDueShards();
+                long startNanos = System.nanoTime();
+                List<ShardPage> pages = ShardCursor.readPages(
+                        batch.stream().map(shard -> shard.cursor).toList(),
+                        Math.min(pageLimit, MAX_RECORDS_PER_REQUEST / batch.size()));
+                List<List<ShardCursor>> children = new ArrayList<>();
+                for (int index = 0; index < batch.size(); index++) {
+                    children.add(
+                            pages.get(index).nextIterator() == null
+                                    ? batch.get(index).cursor.openChildren()
+                                    : List.of());
+                }
+                addPages(batch, pages, children, startNanos);
+            }
+        } catch (InterruptedException | RuntimeException | Error e) {
+            recordFailure(e);
+        }
     }
 
-    private synchronized void addPage(Shard shard, ShardPage page, List<ShardCursor> children, long startNanos) {
+    private List<Shard> takeDueShards() throws InterruptedException {
+        batchLock.lockInterruptibly();
+        try {
+            List<Read> due = new ArrayList<>(List.of(reads.take()));
+            // The monitor is held while the reads of one response are added.
+            synchronized (this) {
+                reads.drainTo(due, MAX_SHARDS_PER_REQUEST - 1);
+            }
+            return due.stream().map(Read::shard).toList();
+        } finally {
+            batchLock.unlock();
+        }
+    }
+
+    private synchronized void addPages(
+            List<Shard> batch, List<ShardPage> pages, List<List<ShardCursor>> children, long startNanos) {
+        for (int index = 0; index < batch.size(); index++) {
+            addPage(batch.get(index), pages.get(index), children.get(index), startNanos);
+        }
+        if (isEnded() || computeResolvedTimestamp() > deliveredTimestamp) {
+            notifyAll();
+        }
+    }
+
+    private void addPage(Shard shard, ShardPage page, List<ShardCursor> children, long startNanos) {
 
         for (StreamRecord record : page.records()) {
 
@@ -231,14 +294,11 @@ public final class TransactionReader implements AutoCloseable {
         shard.isPaused = !shard.isEnded && mustPause(shard);
         if (!shard.isEnded && !shard.isPaused) {
 
-            scheduleRead(
+            reads.add(new Read(
                     shard,
                     page.hasMore()
-                            ? 0
-                            : POLL_INTERVAL_MILLIS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        }
-        if (shard.isEnded || computeResolvedTimestamp() > deliveredTimestamp) {
-            notifyAll();
+                            ? startNanos
+                            : startNanos + POLL_INTERVAL_NANOS - Math.floorMod(startNanos, POLL_ALIGNMENT_NANOS)));
         }
     }
 
@@ -248,7 +308,7 @@ public final class TransactionReader implements AutoCloseable {
             var child = new Shard(cursor);
             child.resolvedTimestamp = parent.resolvedTimestamp;
             shards.add(child);
-            scheduleRead(child, 0);
+            reads.add(new Read(child, System.nanoTime()));
         }
         Shard lastChild = shards.get(shards.size() - 1);
         lastChild.records.addAll(parent.records);
@@ -286,8 +346,8 @@ public final class TransactionReader implements AutoCloseable {
                 .getBytes(StandardCharsets.UTF_8));
     }
 
-    private static ScheduledExecutorService createExecutor() {
-        return Executors.newScheduledThreadPool(THREAD_COUNT, task -> {
+    private static ExecutorService createExecutor() {
+        return Executors.newFixedThreadPool(THREAD_COUNT, task -> {
             var thread = new Thread(task, "wold-stream-reader");
             thread.setDaemon(true);
             return thread;

@@ -125,8 +125,14 @@ class TransactionReaderTest {
         Map<String, JsonNode> request =
                 JsonNode.parser().parse(exchange.getRequestBody()).asObject();
         String response;
-        if (request.containsKey("ShardIterator")) {
-            response = pageByIterator.get(request.get("ShardIterator").text());
+        if (request.containsKey("ShardIterators")) {
+            List<String> pages = request.get("ShardIterators").asArray().stream()
+                    .map(iterator -> pageByIterator.get(iterator.text()))
+                    .toList();
+            response = pages.stream()
+                    .filter(page -> page.contains("__type"))
+                    .findFirst()
+                    .orElse("{'Pages':[" + String.join(",", pages) + "]}");
         } else if (request.containsKey("ShardId")) {
             response = "{'ShardIterator':'%s%s'}"
                     .formatted(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -162,6 +163,44 @@ class StreamTest {
         putVersions(1, 2);
 
         assertThat(readRecords(iterator)).map(StreamTest::getVersion).containsExactly(1);
+    }
+
+    @Test
+    void readsSeveralIteratorsUpToTheSizeOfAResponse() {
+        for (int version = 0; version < 2; version++) {
+            client.awaitSuccess(
+                    "PutItem",
+                    "{'TableName':'changes','Item':{%s,'text':{'S':'%s'}}}"
+                            .formatted(
+                                    SimulatedHttpClient.formatKey("a"),
+                                    Integer.toString(version).repeat(300_000)));
+        }
+        scenario.scheduler.runFor(SECOND);
+        String iterator = "'" + createIterator("'TRIM_HORIZON'") + "'";
+        JsonNode pages = client.awaitSuccess(
+                        "GetRecords", "{'Limit':1,'ShardIterators':" + Collections.nCopies(16, iterator) + "}")
+                .path("Pages");
+
+        assertThat(pages.valueStream().map(page -> page.path("Records").size()))
+                .hasSize(16)
+                .containsOnly(0, 1)
+                .filteredOn(count -> count == 1)
+                .hasSize(7);
+        for (JsonNode page : pages) {
+            assertThat(page.path("HasMoreRecords").asBoolean()).isTrue();
+            assertThat(readRecords(page.path("NextShardIterator").asString())
+                            .getFirst()
+                            .path("eventName")
+                            .asString())
+                    .isEqualTo(page.path("Records").isEmpty() ? "INSERT" : "MODIFY");
+        }
+        assertError(
+                "GetRecords", "{'ShardIterators':" + Collections.nCopies(17, iterator) + "}", "ValidationException");
+        assertError("GetRecords", "{'ShardIterators':[" + iterator + ",'invalid']}", "ValidationException");
+        assertError(
+                "GetRecords",
+                "{'ShardIterators':[" + iterator + "],'ShardIterator':" + iterator + "}",
+                "ValidationException");
     }
 
     @Test

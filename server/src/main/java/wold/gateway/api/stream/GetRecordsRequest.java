@@ -1,5 +1,8 @@
 package wold.gateway.api.stream;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.ApiException;
@@ -8,42 +11,69 @@ import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
+import wold.item.ValidationException;
+import wold.time.TimestampClock;
+import wold.transaction.changelog.ChangeRecord;
 import wold.transaction.changelog.RecordPage;
 
-/** GetRecords. Beyond DynamoDB's members, a record names its transaction, and a page has a resolved timestamp. */
+/** GetRecords. Beyond DynamoDB's members, a record names its transaction, and a page has a resolved timestamp, and one request can read several shards. */
 public final class GetRecordsRequest implements Runnable {
     private static final int MAX_RECORD_COUNT = 1000;
 
     /** With a last row of the largest record, a page stays near DynamoDB's 1 MB. */
     private static final int READ_BYTES_PER_RECORD = 200;
 
+    private static final int MAX_ITERATOR_COUNT = 16;
+
+    /** Once a response's records exceed it, its other pages are empty. */
+    private static final int MAX_RESPONSE_BYTES = 2 << 20;
+
+    /** One iterator of the request. */
+    private record Source(ShardIterator iterator, StreamDefinition stream) {}
+
     private final Call call;
-    private final ShardIterator iterator;
-    private final StreamDefinition stream;
+    private final List<Source> sources;
+    private final boolean isBatch;
+    private final Map<Integer, RecordPage> pageByIndex = new TreeMap<>();
     private int limit = MAX_RECORD_COUNT;
+    private long responseBytes;
+    private boolean hasFailed;
 
     public GetRecordsRequest(Call call) {
         this.call = call;
         JsonReader json = call.getJson();
         String text = null;
+        List<String> texts = null;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "ShardIterator" -> text = json.readString();
+                case "ShardIterators" -> texts = Parameters.readList(json, MAX_ITERATOR_COUNT, JsonReader::readString);
                 case "Limit" -> limit = json.readInt(1, Integer.MAX_VALUE);
                 default -> throw json.createUnsupportedError();
             }
         }
-        iterator = ShardIterator.parseText(Parameters.require(text, "ShardIterator"));
+        isBatch = texts != null;
+        if (isBatch && text != null) {
+            throw new ValidationException("ShardIterator and ShardIterators cannot be combined");
+        }
+        List<ShardIterator> iterators = (texts != null ? texts : List.of(Parameters.require(text, "ShardIterator")))
+                .stream().map(ShardIterator::parseText).toList();
         if (limit > MAX_RECORD_COUNT) {
             throw new ApiException(
                     ApiError.LIMIT_EXCEEDED,
                     "GetRecords was called with a value of more than 1000 for the limit parameter");
         }
-        if (iterator.isExpired(getTimestamp())) {
+        sources = iterators.stream()
+                .map(iterator -> new Source(iterator, resolveStream(call, iterator)))
+                .toList();
+    }
+
+    private static StreamDefinition resolveStream(Call call, ShardIterator iterator) {
+        if (iterator.isExpired(getTimestamp(call))) {
             throw new ApiException(ApiError.EXPIRED_ITERATOR, "The provided iterator exceeds the maximum age allowed");
         }
 
-        stream = call.getContext()
+        StreamDefinition stream = call.getContext()
                 .catalog()
                 .getStreams()
                 .findStream(iterator.streamId())
@@ -60,22 +90,67 @@ public final class GetRecordsRequest implements Runnable {
                 : liveTable == null || liveTable.id() != stream.table().id()) {
             call.getAccessRecord().enableLogging();
         }
+        return stream;
     }
 
     @Override
     public void run() {
-        iterator.readPage(
-                call,
-                limit,
-                limit * READ_BYTES_PER_RECORD,
-                page -> call.respondWithObject(json -> writePage(json, page)));
+        for (int index = 0; index < sources.size(); index++) {
+            readPage(index);
+        }
     }
 
-    private long getTimestamp() {
+    private void readPage(int index) {
+        sources.get(index)
+                .iterator
+                .readPage(call, limit, limit * READ_BYTES_PER_RECORD, page -> addPage(index, page), error -> {
+                    if (!hasFailed) {
+                        hasFailed = true;
+                        call.sendResponse(error);
+                    }
+                });
+    }
+
+    private void addPage(int index, RecordPage page) {
+        if (responseBytes > MAX_RESPONSE_BYTES && !page.records().isEmpty()) {
+            pageByIndex.put(
+                    index,
+                    new RecordPage(
+                            List.of(), sources.get(index).iterator.cursor(), TimestampClock.NO_TIMESTAMP, true, false));
+        } else {
+            pageByIndex.put(index, page);
+            responseBytes += page.records().stream()
+                    .mapToLong(GetRecordsRequest::estimateBytes)
+                    .sum();
+        }
+        if (pageByIndex.size() == sources.size()) {
+            call.respondWithObject(isBatch ? this::writePages : json -> writePage(json, sources.getFirst(), page));
+        }
+    }
+
+    private static long estimateBytes(ChangeRecord record) {
+        return (long) READ_BYTES_PER_RECORD
+                + record.key().length
+                + (record.oldImage() == null ? 0 : record.oldImage().length)
+                + (record.newImage() == null ? 0 : record.newImage().length);
+    }
+
+    private void writePages(JsonGenerator json) {
+        json.writeArrayPropertyStart("Pages");
+        pageByIndex.forEach((index, page) -> {
+            writePage(json.writeStartObject(), sources.get(index), page);
+            json.writeEndObject();
+        });
+        json.writeEndArray();
+    }
+
+    private static long getTimestamp(Call call) {
         return call.getContext().database().getStreams().getTimestamp();
     }
 
-    private void writePage(JsonGenerator json, RecordPage page) {
+    private void writePage(JsonGenerator json, Source source, RecordPage page) {
+        ShardIterator iterator = source.iterator;
+        StreamDefinition stream = source.stream;
         var writer = new RecordWriter(
                 json, stream, iterator.shard(), call.getContext().tables().getRegion());
         json.writeArrayPropertyStart("Records");
@@ -90,7 +165,7 @@ public final class GetRecordsRequest implements Runnable {
                                 call.getContext().database().getRanges()))) {
             json.writeStringProperty(
                     "NextShardIterator",
-                    iterator.withCursor(page.nextCursor(), getTimestamp()).formatText());
+                    iterator.withCursor(page.nextCursor(), getTimestamp(call)).formatText());
         }
     }
 }

@@ -105,9 +105,10 @@ public final class GetShardIteratorRequest implements Runnable {
     private void createIterator() {
         switch (type) {
             case TRIM_HORIZON, AT_TIMESTAMP -> respondWithCursor(iterator.cursor());
-            case LATEST -> iterator.readPage(call, 0, 0, page -> respondWithCursor(page.nextCursor()));
+            case LATEST ->
+                iterator.readPage(call, 0, 0, page -> respondWithCursor(page.nextCursor()), call::sendResponse);
             case AT_SEQUENCE_NUMBER, AFTER_SEQUENCE_NUMBER, AT_COMMIT_TIMESTAMP ->
-                iterator.readPage(call, 1, 1, this::checkPosition);
+                iterator.readPage(call, 1, 1, this::checkPosition, call::sendResponse);
         }
     }
 

@@ -8,6 +8,7 @@ import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
+import wold.gateway.http.Response;
 import wold.item.Digest;
 import wold.item.ShardRanges;
 import wold.item.ValidationException;
@@ -60,13 +61,14 @@ record ShardIterator(int streamId, long creationMillis, int shard, StreamCursor 
         return TimestampClock.getElapsedMillis(issueTimestamp, nowTimestamp) > VALID_MILLIS;
     }
 
-    /** Passes the next records to {@code onPage}, or responds with an error. */
-    void readPage(Call call, int maxRecordCount, int maxBytes, Consumer<RecordPage> onPage) {
+    /** Passes the next records to {@code onPage}, or an error to {@code onError}. */
+    void readPage(
+            Call call, int maxRecordCount, int maxBytes, Consumer<RecordPage> onPage, Consumer<Response> onError) {
         StreamShard part = StreamShard.decodeNumber(shard);
         List<Long> publishedTimestamps =
                 part.listSplitTimestamps(call.getContext().database().getRanges());
         if (part.splitCount() > publishedTimestamps.size()) {
-            call.sendResponse(
+            onError.accept(
                     ApiError.INTERNAL.toResponse("This node has not learned of the shard yet. Repeat the request"));
             return;
         }
@@ -80,13 +82,13 @@ record ShardIterator(int streamId, long creationMillis, int shard, StreamCursor 
         call.getContext().database().getStreams().sendRequest(part.shard(), request, result -> {
             if (!(result instanceof StreamResult.Rows rows)) {
                 // Consumers take ResourceNotFoundException or a missing iterator for the end of the shard.
-                call.sendResponse(ApiError.INTERNAL.toResponse(
+                onError.accept(ApiError.INTERNAL.toResponse(
                         "No current replica of shard " + shard + " has answered. Repeat the request"));
                 return;
             }
             RecordPage page = RecordPage.decodeRows(rows, from, maxRecordCount);
             if (page == null) {
-                call.sendResponse(ApiError.TRIMMED_DATA_ACCESS.toResponse(
+                onError.accept(ApiError.TRIMMED_DATA_ACCESS.toResponse(
                         "The operation attempted to read past the oldest stream record in a shard"));
             } else if (part.splitCount() < rows.splitTimestamps().size()) {
                 onPage.accept(page.endBefore(rows.splitTimestamps().get(part.splitCount()), from));
