@@ -13,7 +13,7 @@ record TableStream(
         String arn,
         long startTimestamp,
         long currentTimestamp,
-        long retentionSeconds,
+        long retainedTimestamp,
         Map<String, String> parentIdByShardId) {
     /** A table's name selects its latest stream. */
     static TableStream describeStream(StreamConnection connection, String nameOrArn) throws InterruptedException {
@@ -38,7 +38,7 @@ record TableStream(
                 getText(description, "StreamArn"),
                 Long.parseLong(getText(description, "StartTimestamp")),
                 Long.parseLong(getText(description, "CurrentTimestamp")),
-                Long.parseLong(getText(description, "RetentionSeconds")),
+                Long.parseLong(getText(description, "RetainedTimestamp")),
                 description.field("Shards").orElseThrow().asArray().stream()
                         .collect(Collectors.toMap(
                                 shard -> getText(shard, "ShardId"),

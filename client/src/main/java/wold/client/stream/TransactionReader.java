@@ -117,11 +117,10 @@ public final class TransactionReader implements AutoCloseable {
     public static TransactionReader openReader(StreamConnection connection, List<String> tables, Start start)
             throws InterruptedException {
         List<TableStream> streams = describeStreams(connection, tables);
-        long ageMicros = TimeUnit.SECONDS.toMicros(
-                start == Start.LATEST ? 1 : streams.get(0).retentionSeconds() - 30);
-        long timestamp = streams.stream()
-                .mapToLong(TableStream::startTimestamp)
-                .reduce(streams.get(0).currentTimestamp() - ageMicros, Math::max);
+        long minTimestamp = start == Start.LATEST
+                ? streams.get(0).currentTimestamp() - TimeUnit.SECONDS.toMicros(1)
+                : streams.get(0).retainedTimestamp();
+        long timestamp = streams.stream().mapToLong(TableStream::startTimestamp).reduce(minTimestamp, Math::max);
         return new TransactionReader(
                 streams, new StreamPosition(computeStreamsId(streams), timestamp, StreamPosition.LAST_ID));
     }

@@ -142,8 +142,8 @@ class TransactionReaderTest {
                                     : "");
         } else {
             response = """
-                    {'StreamDescription':{'StreamArn':'%s','TableName':'accounts','StartTimestamp':'0','CurrentTimestamp':'50',
-                    'RetentionSeconds':60,'Shards':[{'ShardId':'a'},{'ShardId':'b'}]}}""".formatted(request.get("StreamArn").text());
+                    {'StreamDescription':{'StreamArn':'%s','TableName':'accounts','StartTimestamp':'0','CurrentTimestamp':'4503599627370596',
+                    'RetainedTimestamp':'0','Shards':[{'ShardId':'a'},{'ShardId':'b'}]}}""".formatted(request.get("StreamArn").text());
         }
 
         exchange.sendResponseHeaders(response.contains("__type") ? 400 : 200, response.length());

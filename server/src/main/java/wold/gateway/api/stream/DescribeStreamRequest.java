@@ -19,6 +19,9 @@ import wold.transaction.changelog.RecordPosition;
 
 /** DescribeStream. Without a Limit it lists all shards, because some consumers read only the first page. */
 public final class DescribeStreamRequest implements Runnable {
+    /** The time that a consumer has for starting at the oldest records. */
+    private static final long RETENTION_MARGIN_MICROS = 30_000_000;
+
     private enum FilterType {
         CHILD_SHARDS
     }
@@ -84,10 +87,15 @@ public final class DescribeStreamRequest implements Runnable {
                 .writeNumberProperty(
                         "RetentionSeconds",
                         call.getContext().catalog().getStreams().retentionSeconds());
+        long nowTimestamp = call.getContext().database().getStreams().getTimestamp();
+        writeTimestamp(json, "CurrentTimestamp", nowTimestamp);
         writeTimestamp(
                 json,
-                "CurrentTimestamp",
-                call.getContext().database().getStreams().getTimestamp());
+                "RetainedTimestamp",
+                call.getContext()
+                        .catalog()
+                        .getStreams()
+                        .computeExpiryTimestamp(nowTimestamp + RETENTION_MARGIN_MICROS));
         writeTimestamp(json, "StartTimestamp", stream.bounds().startTimestamp());
         writeTimestamp(json, "EndTimestamp", stream.bounds().endTimestamp());
         json.writeArrayPropertyStart("KeySchema");
