@@ -220,6 +220,10 @@ public final class RaftLoop {
         outbox.endMessage();
     }
 
+    public boolean hasMemoryForUnsyncedEntries() {
+        return storage.getUnsyncedBytes() <= Math.max(settings.maxLogBytes() / 2, settings.maxUncommittedBytes());
+    }
+
     /** Returns the empty writer for the body of the next entry of any group. */
     public ByteWriter beginEntry() {
         prefetcher.prefetchQueued();

@@ -127,6 +127,22 @@ class SyncOverlapTest {
     }
 
     @Test
+    void acceptsWorkUpToItsMemoryLimitAfterItHasSpilledUnsyncedEntries() {
+        TestCluster small = TestCluster.startCluster(3, 3, 1, TestCluster.SMALL_SETTINGS);
+        TestNode slowLeader = small.getNode(1);
+        slowLeader.isDiskStalled = true;
+        small.appendCommands(8, 50);
+
+        small.runFor(190);
+        RaftGroup group = (RaftGroup) slowLeader.stateMachines.get(0).replica;
+        assertThat(group.log.getBaseIndex()).isGreaterThan(group.getLeader().getSyncedCommitIndex());
+        assertThat(group.isAcceptingWork()).isTrue();
+        // Only an array of over maxUncommittedBytes has its offsets read, and those of spilled entries are gone.
+        small.appendCommands(200, 50);
+        assertThat(group.isAcceptingWork()).isFalse();
+    }
+
+    @Test
     void commitsNowhereUntilAFollowerHasSynced() {
         follower.isDiskStalled = true;
         cluster.getNode(3).isDiskStalled = true;

@@ -193,9 +193,7 @@ public final class Follower {
     }
 
     private boolean hasMemoryForEntries() {
-        return loop.storage.canAcceptEntries()
-                && loop.storage.getUnsyncedBytes()
-                        <= Math.max(loop.settings.maxLogBytes() / 2, loop.settings.maxUncommittedBytes());
+        return loop.storage.canAcceptEntries() && loop.hasMemoryForUnsyncedEntries();
     }
 
     /** Records that the log matches the leader's through {@code index}, and tells the leader once that is durable. */

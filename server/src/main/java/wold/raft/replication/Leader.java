@@ -115,7 +115,8 @@ public final class Leader {
                 && canCommit
                 && !isTransferring
                 && !log.exceedsByteCount(
-                        getSyncedCommitIndex(), log.getLastIndex(), loop.settings.maxUncommittedBytes());
+                        group.getCommitIndex(), log.getLastIndex(), loop.settings.maxUncommittedBytes())
+                && loop.hasMemoryForUnsyncedEntries();
     }
 
     public boolean lacksQuorumSpace() {
