@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.item.IndexSchema;
 import wold.item.Value;
@@ -41,8 +40,7 @@ public final class ReadPlan {
     }
 
     public List<String> listUnprojectedNames(IndexSchema index) {
-        return Stream.ofNullable(projectedAttributes)
-                .flatMap(List::stream)
+        return Objects.requireNonNullElse(projectedAttributes, List.<Value>of()).stream()
                 .filter(name -> !index.projectsAttribute(name))
                 .map(Value::getString)
                 .toList();
