@@ -155,6 +155,7 @@ public final class CheckCommand implements Callable<Integer> {
     private boolean checkRunningCluster(ClusterFile cluster, Path directory) throws IOException, InterruptedException {
         try (CheckRun run = createRun(cluster)) {
             run.startLoad(ratePerSecond, conflictModePlan);
+            run.globalIndexes.startChanges();
             recordFailure(run, () -> {
                 Thread.sleep(Duration.ofSeconds(durationSeconds));
                 run.finishLoad();
@@ -194,7 +195,10 @@ public final class CheckCommand implements Callable<Integer> {
         run.startLoad(ratePerSecond, conflictModePlan);
         sleepMillis(WARMUP_MILLIS);
         switch (schedule) {
-            case RANDOM -> new RandomSchedule(schedules, seed).runEpisodes(Duration.ofSeconds(durationSeconds));
+            case RANDOM -> {
+                run.globalIndexes.startChanges();
+                new RandomSchedule(schedules, seed).runEpisodes(Duration.ofSeconds(durationSeconds));
+            }
             case OLD_DISK -> schedules.runStaleMajority(false);
             case EMPTY_DISK -> schedules.runStaleMajority(true);
             case COORDINATOR_CRASH -> schedules.runCoordinatorCrash();

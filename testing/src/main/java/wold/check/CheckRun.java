@@ -35,6 +35,7 @@ final class CheckRun implements AutoCloseable {
     final Recorder recorder;
     final WriteFactory writes;
     final Workload workload;
+    final GlobalIndexChanger globalIndexes;
     final FinalStateAudit audit;
     final Duration recoveryTimeout;
 
@@ -54,7 +55,8 @@ final class CheckRun implements AutoCloseable {
         clients = new NodeClients(cluster);
         recorder = new Recorder(clients, new Requests("check-" + UUID.randomUUID()), findings);
         writes = new WriteFactory(keys, recorder);
-        workload = new Workload(clients, recorder, keys, writes, findings, replayAge.toMillis());
+        globalIndexes = new GlobalIndexChanger(clients, recorder, findings, this::logProgress);
+        workload = new Workload(clients, recorder, keys, writes, findings, globalIndexes, replayAge.toMillis());
         audit = new FinalStateAudit(clients, recorder, keys, writes, findings, this::logProgress);
         conflictModes = new ConflictModeChanger(clients, recorder.requests.listTableNames(), this::logProgress);
         if (!replayAge.isZero()) {
@@ -103,6 +105,7 @@ final class CheckRun implements AutoCloseable {
         logStep("stop the load");
         workload.stopLoad();
         conflictModes.stopChanges();
+        globalIndexes.stopChanges();
         longestGap = recorder.commits.takeLongestGap(System.nanoTime());
         if (!workload.awaitOperations(recoveryTimeout.toSeconds())) {
             throw new BrokenPromiseException(
@@ -165,6 +168,7 @@ final class CheckRun implements AutoCloseable {
     @Override
     public void close() {
         conflictModes.stopChanges();
+        globalIndexes.stopChanges();
         workload.close();
         clients.close();
     }

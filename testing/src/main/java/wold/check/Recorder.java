@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -93,8 +94,22 @@ final class Recorder {
     @CanIgnoreReturnValue
     @Nullable
     JsonNode sendRead(Node node, Request request, Function<JsonNode, Map<String, ItemState>> decoder) {
+        return sendRead(node, request, decoder, () -> false);
+    }
+
+    /** {@code isIndexRetired} says after the reply whether the request's index may be deleted, which makes it invalid. */
+    @CanIgnoreReturnValue
+    @Nullable
+    JsonNode sendRead(
+            Node node,
+            Request request,
+            Function<JsonNode, Map<String, ItemState>> decoder,
+            BooleanSupplier isIndexRetired) {
         long startNanos = System.nanoTime();
         Reply reply = clients.sendRequest(node, request, null);
+        if (reply.isError("ValidationException") && isIndexRetired.getAsBoolean()) {
+            return null;
+        }
         if (reply.isSuccess()) {
             checkMajority(node, startNanos, request, reply);
             return recordRead(node, request, reply, startNanos, decoder);

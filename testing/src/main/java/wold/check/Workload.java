@@ -30,6 +30,7 @@ final class Workload implements AutoCloseable {
     private final KeySpace keys;
     private final WriteFactory writes;
     private final Findings findings;
+    private final GlobalIndexChanger globalIndexes;
     private final long replayAgeMillis;
     private final List<TrackedWrite> sentWrites = new ArrayList<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -43,12 +44,14 @@ final class Workload implements AutoCloseable {
             KeySpace keys,
             WriteFactory writes,
             Findings findings,
+            GlobalIndexChanger globalIndexes,
             long replayAgeMillis) {
         this.clients = clients;
         this.recorder = recorder;
         this.keys = keys;
         this.writes = writes;
         this.findings = findings;
+        this.globalIndexes = globalIndexes;
         this.replayAgeMillis = replayAgeMillis;
     }
 
@@ -196,6 +199,7 @@ final class Workload implements AutoCloseable {
                 .filter(readKey -> KeySpace.getTableIndex(readKey) == CheckedIndex.TABLE_INDEX)
                 .findFirst()
                 .ifPresent(readKey -> startTask(() -> queryIndex(node, readKey)));
+        startTask(() -> globalIndexes.queryIndex(node, readKeys));
         switch (random.nextInt(8)) {
             case 0, 1 ->
                 recorder.sendRead(

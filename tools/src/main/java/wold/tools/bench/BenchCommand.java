@@ -62,6 +62,13 @@ public final class BenchCommand implements Callable<Integer> {
                     "Enable the streams of the accounts and events, consume them, and compare them with the tables.")
     private boolean hasStreams;
 
+    @Option(
+            names = "--index",
+            paramLabel = "absent|active|backfill",
+            description =
+                    "The state of a global index of the events by merchant, which the audit compares with them. backfill adds it during the run.")
+    private EventIndex.@Nullable Mode indexMode;
+
     @Spec
     private CommandSpec spec;
 
@@ -91,6 +98,10 @@ public final class BenchCommand implements Callable<Integer> {
         if (workload.variant == Variant.OPERATIONS && generator.getGenerator().count() > 1) {
             throw new BenchException("--variant operations runs on one generator");
         }
+        if (indexMode != null
+                && (generator.getGenerator().count() > 1 || plan.dataset().singleTable())) {
+            throw new BenchException("--index runs on one generator, without --variant single-table");
+        }
         if (timelineFile != null
                 && !Files.isWritable(timelineFile.toAbsolutePath().resolveSibling(""))) {
             throw new BenchException("the directory of --timeline " + timelineFile + " is missing or not writable");
@@ -100,6 +111,9 @@ public final class BenchCommand implements Callable<Integer> {
             addConditions(report, plan, target);
             var run = new BenchRun(target, plan, generator, progress);
             run.loadTables(conflictMode);
+            if (indexMode != null) {
+                run.eventIndex = new EventIndex(target.getClient(), plan.dataset(), indexMode);
+            }
             if (generator.loadOnly) {
                 return 0;
             }
@@ -124,6 +138,9 @@ public final class BenchCommand implements Callable<Integer> {
             if (!failures.isEmpty()) {
                 output.println(formatFailures(failures));
                 return 1;
+            }
+            if (run.eventIndex != null) {
+                run.eventIndex.addFigures(report);
             }
             target.addDiskUsage(report.addLine("conditions"));
 

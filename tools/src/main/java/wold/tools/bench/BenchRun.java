@@ -40,6 +40,9 @@ final class BenchRun {
     private long startWallMillis;
     private @Nullable StreamAudit streamAudit;
 
+    @Nullable
+    EventIndex eventIndex;
+
     BenchRun(Target target, LoadPlan plan, GeneratorOptions options, ProgressPrinter progress) {
         this.target = target;
         this.plan = plan;
@@ -129,6 +132,9 @@ final class BenchRun {
             if (streamAudit != null) {
                 streamAudit.compareScan(scanned);
             }
+            if (eventIndex != null && eventIndex.awaitBackfill()) {
+                AuditScanner.compareEventIndex(shards, plan.dataset(), runTag, concurrency, EventIndex.NAME, scanned);
+            }
             return new RunResult(
                     Measurements.createEmpty(target.listSites().size()), scanned, new ResourceUsage(Map.of(), 0, 0, 0));
         }
@@ -165,6 +171,9 @@ final class BenchRun {
             followLoad(load, startNanos, 0, schedule.warmupMillis(), () -> {});
             monitor.startPeriod();
             Runnable stopSideLoad = sideLoad.get();
+            if (eventIndex != null) {
+                eventIndex.startMeasurement();
+            }
             followLoad(load, startNanos, schedule.warmupMillis(), schedule.getEndMillis(), monitor::takeSample);
             ResourceUsage usage = monitor.getUsage();
             stopSideLoad.run();

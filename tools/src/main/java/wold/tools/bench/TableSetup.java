@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import wold.item.ConflictMode;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.http.Reply;
@@ -67,6 +68,29 @@ public final class TableSetup {
         if (!reply.isError("ResourceInUseException")) {
             BlockingClient.requireSuccess("CreateTable", reply);
         }
+    }
+
+    /** Returns a missing node if the table has no such index. */
+    public static JsonNode fetchGlobalIndex(BlockingClient client, String tableName, String indexName) {
+        return client.call("DescribeTable", Map.of("TableName", tableName))
+                .at("/Table/GlobalSecondaryIndexes")
+                .valueStream()
+                .filter(index -> index.path("IndexName").asString().equals(indexName))
+                .findFirst()
+                .orElse(MissingNode.getInstance());
+    }
+
+    public static void updateGlobalIndex(
+            BlockingClient client, String tableName, List<Map<String, String>> attributes, Map<String, Object> update) {
+        client.callRaw(
+                "UpdateTable",
+                BlockingClient.encodeRequest(Map.of(
+                        "TableName",
+                        tableName,
+                        "AttributeDefinitions",
+                        attributes,
+                        "GlobalSecondaryIndexUpdates",
+                        List.of(update))));
     }
 
     /** Sets the mode of the merchants' rows and counters. The other tables stay exclusive, unless there is only one. */

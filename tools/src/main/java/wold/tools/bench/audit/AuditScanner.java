@@ -1,5 +1,6 @@
 package wold.tools.bench.audit;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,27 +32,56 @@ public final class AuditScanner {
             int concurrency,
             LongConsumer progress,
             @Nullable StreamAudit streamAudit) {
-        List<Dataset.Table> tables = dataset.listTables();
+        List<Map<String, Object>> sources = dataset.listTables().stream()
+                .map(table -> Map.<String, Object>of(
+                        "TableName",
+                        table.name(),
+                        "ProjectionExpression",
+                        PROJECTION,
+                        "ExpressionAttributeNames",
+                        Map.of("#status", "status")))
+                .toList();
+        return scanSources(shards, dataset, runTag, concurrency, sources, progress, streamAudit);
+    }
+
+    /** Adds a violation to {@code scanned}, which has only the result of the tables' scan, unless the index has the same event rows. */
+    public static void compareEventIndex(
+            ShardClients shards, Dataset dataset, int runTag, int concurrency, String indexName, Audit scanned) {
+        Map<String, Object> source =
+                Map.of("TableName", dataset.getTable(Dataset.Entity.EVENT).name(), "IndexName", indexName);
+        Audit indexed = scanSources(shards, dataset, runTag, concurrency, List.of(source), _ -> {}, null);
+        indexed.violations().forEach(scanned::recordViolation);
+        if (!Arrays.equals(indexed.events().sums(), scanned.events().sums())
+                || indexed.countItems(Dataset.Entity.EVENT) != scanned.countItems(Dataset.Entity.EVENT)
+                || indexed.countHistoryRows() != scanned.countHistoryRows()) {
+            scanned.recordViolation("the event rows in the index " + indexName + " differ from those of the table");
+        }
+    }
+
+    /** Each of {@code sources} has the members of a Scan that select a table or index. */
+    private static Audit scanSources(
+            ShardClients shards,
+            Dataset dataset,
+            int runTag,
+            int concurrency,
+            List<Map<String, Object>> sources,
+            LongConsumer progress,
+            @Nullable StreamAudit streamAudit) {
         List<Integer> ownedShards = shards.getOwnedShards();
         int segmentsPerShard = Math.ceilDiv(MIN_SEGMENT_COUNT, shards.getShardCount());
         Audit total = Audit.createEmpty();
-        Parallel.runTasks((long) ownedShards.size() * segmentsPerShard * tables.size(), concurrency, task -> {
+        Parallel.runTasks((long) ownedShards.size() * segmentsPerShard * sources.size(), concurrency, task -> {
             int shard = ownedShards.get((int) (task % ownedShards.size()));
             int shardTask = (int) (task / ownedShards.size());
 
-            Map<String, Object> request = new HashMap<>(Map.of(
-                    "TableName",
-                    tables.get(shardTask % tables.size()).name(),
+            Map<String, Object> request = new HashMap<>(sources.get(shardTask % sources.size()));
+            request.putAll(Map.of(
                     "Segment",
-                    shard * segmentsPerShard + shardTask / tables.size(),
+                    shard * segmentsPerShard + shardTask / sources.size(),
                     "TotalSegments",
                     segmentsPerShard * shards.getShardCount(),
                     "ConsistentRead",
-                    true,
-                    "ProjectionExpression",
-                    PROJECTION,
-                    "ExpressionAttributeNames",
-                    Map.of("#status", "status")));
+                    true));
             if (dataset.historyRowsPerMember() > 0) {
                 // The nodes count every history row, and return a sample of them.
                 request.put("FilterExpression", "NOT created_at < :sample_start");

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import wold.tools.bench.ProgressPrinter;
 import wold.tools.bench.ResourceMonitor;
@@ -11,6 +12,7 @@ import wold.tools.bench.TableSetup;
 import wold.tools.bench.Target;
 import wold.tools.bench.http.BlockingClient;
 import wold.tools.bench.operations.ClosedLoop.Operation;
+import wold.tools.bench.operations.SampleTable.IndexKind;
 import wold.tools.bench.report.Report;
 
 /** Measures each API operation alone, on temporary tables of small and of large items. */
@@ -31,7 +33,7 @@ public final class OperationsRun implements AutoCloseable {
     private final String namePrefix;
     private final SampleTable smallTable;
     private final SampleTable largeTable;
-    private final SampleTable indexedTable;
+    private final List<SampleTable> indexedTables;
 
     /** Measures the throughput of an operation only if the name of its line contains a match of {@code lineFilter}. */
     public OperationsRun(Target target, String tablePrefix, Pattern lineFilter, ProgressPrinter progress) {
@@ -40,9 +42,11 @@ public final class OperationsRun implements AutoCloseable {
         this.progress = progress;
         client = target.getClient();
         namePrefix = tablePrefix + "bench_" + UUID.randomUUID().toString().substring(0, 8);
-        smallTable = new SampleTable(namePrefix + "_small", "small", 200_000, 100, 4, false);
-        indexedTable = new SampleTable(namePrefix + "_indexed", "indexed", 200_000, 100, 4, true);
-        largeTable = new SampleTable(namePrefix + "_large", "large", 10_000, 16_384, 25, false);
+        smallTable = new SampleTable(namePrefix + "_small", "small", 200_000, 100, 4, IndexKind.NONE);
+        indexedTables = List.of(
+                new SampleTable(namePrefix + "_indexed", "indexed", 200_000, 100, 4, IndexKind.LOCAL),
+                new SampleTable(namePrefix + "_global", "global", 200_000, 100, 4, IndexKind.GLOBAL));
+        largeTable = new SampleTable(namePrefix + "_large", "large", 10_000, 16_384, 25, IndexKind.NONE);
     }
 
     /** Each operation starts with a share of {@code clientCount}, which a {@link ClientCountController} then adjusts. */
@@ -50,7 +54,7 @@ public final class OperationsRun implements AutoCloseable {
         int largeClientCount = Math.ceilDiv(clientCount, LARGE_CLIENT_DIVISOR);
         progress.printLine("operations: filling the tables " + namePrefix + "_*");
         smallTable.fillTable(client, FILL_CONCURRENCY);
-        indexedTable.fillTable(client, FILL_CONCURRENCY);
+        indexedTables.forEach(table -> table.fillTable(client, FILL_CONCURRENCY));
         largeTable.fillTable(client, FILL_CONCURRENCY / LARGE_CLIENT_DIVISOR);
         ResourceMonitor monitor = target.createMonitor();
         // Discarded, so that the first operation does not pay for the fill's checkpoints and for compiling shared code.
@@ -63,13 +67,15 @@ public final class OperationsRun implements AutoCloseable {
                     Math.ceilDiv(clientCount, smallTable.getRequestWeight(operation)),
                     seconds);
         }
-        for (Operation operation : indexedTable.listIndexOperations()) {
-            measureOperation(
-                    report,
-                    monitor,
-                    operation,
-                    Math.ceilDiv(clientCount, indexedTable.getRequestWeight(operation)),
-                    seconds);
+        for (SampleTable indexedTable : indexedTables) {
+            for (Operation operation : indexedTable.listIndexOperations()) {
+                measureOperation(
+                        report,
+                        monitor,
+                        operation,
+                        Math.ceilDiv(clientCount, indexedTable.getRequestWeight(operation)),
+                        seconds);
+            }
         }
         for (Operation operation : largeTable.listOperations()) {
             measureOperation(
@@ -159,7 +165,8 @@ public final class OperationsRun implements AutoCloseable {
 
     @Override
     public void close() {
-        for (SampleTable table : List.of(smallTable, indexedTable, largeTable)) {
+        for (SampleTable table : Stream.concat(Stream.of(smallTable, largeTable), indexedTables.stream())
+                .toList()) {
             if (TableSetup.hasTable(client, table.name())) {
                 client.call("DeleteTable", Map.of("TableName", table.name()));
             }

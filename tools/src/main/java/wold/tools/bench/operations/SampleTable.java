@@ -22,9 +22,15 @@ import wold.tools.bench.operations.ClosedLoop.Operation;
  * A table of equally sized items, and every item operation on it.
  *
  * @param batchSize the items in each batch, transaction, Query page or Scan page; at most 25
- * @param hasIndex whether the payload is the sort key of a local index, whose entry each put moves and no update touches
+ * @param indexKind of an index whose sort key is the payload, and whose entry each put moves and no update touches
  */
-record SampleTable(String name, String size, int itemCount, int itemBytes, int batchSize, boolean hasIndex) {
+record SampleTable(String name, String size, int itemCount, int itemBytes, int batchSize, IndexKind indexKind) {
+    enum IndexKind {
+        NONE,
+        LOCAL,
+        GLOBAL
+    }
+
     private static final String INDEX_NAME = "by-payload";
     private static final int PARTITION_ITEMS = 25;
     private static final int SEGMENT_COUNT = 64;
@@ -106,8 +112,9 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
         Set<String> comparedNames = Set.of("Query", "PutItem", "UpdateItem", "TransactWriteItems");
         return Stream.concat(
                         Stream.of(
-                                createIndexQuery("entries", "ALL_PROJECTED_ATTRIBUTES"),
-                                createIndexQuery("fetch", "ALL_ATTRIBUTES")),
+                                        createIndexQuery("entries", "ALL_PROJECTED_ATTRIBUTES"),
+                                        createIndexQuery("fetch", "ALL_ATTRIBUTES"))
+                                .limit(indexKind == IndexKind.LOCAL ? 2 : 1),
                         listOperations().stream().filter(operation -> comparedNames.contains(operation.name())))
                 .toList();
     }
@@ -126,12 +133,12 @@ record SampleTable(String name, String size, int itemCount, int itemBytes, int b
 
     private Map<String, Object> describeSchema() {
         var request = new HashMap<>(TableSetup.describeSchema(name, List.of("pk", "sk"), "S"));
-        if (hasIndex) {
+        if (indexKind != IndexKind.NONE) {
             request.put(
                     "AttributeDefinitions",
                     List.of(defineAttribute("pk", "S"), defineAttribute("sk", "S"), defineAttribute("payload", "B")));
             request.put(
-                    "LocalSecondaryIndexes",
+                    indexKind == IndexKind.LOCAL ? "LocalSecondaryIndexes" : "GlobalSecondaryIndexes",
                     List.of(TableSetup.describeIndex(INDEX_NAME, List.of("pk", "payload"), "KEYS_ONLY")));
         }
         return request;
