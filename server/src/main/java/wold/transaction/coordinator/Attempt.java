@@ -552,7 +552,10 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
             List<Reason> partReasons = parts[partIndex].reasons;
             reasons.add(partReasons.isEmpty() ? Reason.NONE : partReasons.get(nextReasonIndexes[partIndex]++));
         }
-        reasons = entryPlan == null ? reasons : entryPlan.foldReasons(reasons);
+        if (entryPlan != null || reasons.contains(Reason.STALE_ENTRIES)) {
+            reasons =
+                    Objects.requireNonNullElse(entryPlan, EntryPlan.NO_ENTRIES).foldReasons(reasons);
+        }
         for (int actionIndex = 0; actionIndex < keyLocators.length; actionIndex++) {
             if (reasons.get(actionIndex).code() != Reason.Code.NONE) {
                 reasons.set(actionIndex, reasons.get(actionIndex).withKeyLocator(keyLocators[actionIndex]));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -161,7 +162,12 @@ public final class EntryPredictor {
         private final Consumer<Result> onFailure;
 
         /** The sum of the allowances for large entries. */
-        private int entryBytes;
+        private long entryBytes;
+
+        /** The sizes that this round's answers have reported instead of entries, and by how much they exceed their allowances. */
+        private final Map<Integer, Integer> largeBytesByAction = new TreeMap<>();
+
+        private long addedBytes;
 
         private int pendingCount;
         private @Nullable Result failure;
@@ -181,7 +187,7 @@ public final class EntryPredictor {
         }
 
         private long getReservedBytes() {
-            return (long) encoded.getByteCount() + entryBytes;
+            return encoded.getByteCount() + entryBytes;
         }
 
         void sendRequest(int actionIndex, int allowedBytes) {
@@ -196,8 +202,9 @@ public final class EntryPredictor {
         private void handleResult(int actionIndex, int allowedBytes, Result result) {
             if (result instanceof Result.Index(IndexResult.Predicted(List<Operation> entries))) {
                 entriesByAction.set(actionIndex, entries);
-            } else if (failure == null && result instanceof Result.Sizes(List<Integer> byteCounts)) {
-                raiseAllowance(actionIndex, byteCounts.getFirst(), byteCounts.getFirst() - allowedBytes);
+            } else if (result instanceof Result.Sizes(List<Integer> byteCounts)) {
+                largeBytesByAction.put(actionIndex, byteCounts.getFirst());
+                addedBytes += byteCounts.getFirst() - allowedBytes;
             } else if (failure == null) {
                 failure = result;
             }
@@ -205,28 +212,31 @@ public final class EntryPredictor {
                 return;
             }
             memory.releaseWrite(getReservedBytes());
-            if (failure == null) {
+            if (failure != null) {
+                onFailure.accept(failure);
+            } else if (largeBytesByAction.isEmpty()) {
                 onPredicted.accept(createPrediction(encoded, actions, entriesByAction));
             } else {
-                onFailure.accept(failure);
+                requestLargeEntries();
             }
         }
 
-        private void raiseAllowance(int actionIndex, int allowedBytes, int addedBytes) {
-            // The lookup's own charge must not throttle it.
-            memory.releaseWrite(getReservedBytes());
-            Refusal refusal = admission.checkWriteMemory(getReservedBytes() + addedBytes);
-            if (entryBytes + addedBytes > RequestMemory.MAX_TRANSACTION_BYTES) {
-                failure = new Result.Cancelled(
+        /** Runs while neither the lookup nor the loads of its items have a charge, which would throttle it every time. */
+        private void requestLargeEntries() {
+            entryBytes += addedBytes;
+            addedBytes = 0;
+            Refusal refusal = admission.checkWriteMemory(getReservedBytes());
+            if (entryBytes > RequestMemory.MAX_TRANSACTION_BYTES) {
+                onFailure.accept(new Result.Cancelled(
                         Collections.nCopies(actions.size(), Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE)),
-                        -1);
+                        -1));
             } else if (refusal != null) {
-                failure = new Result.Refused(refusal);
+                onFailure.accept(new Result.Refused(refusal));
             } else {
-                entryBytes += addedBytes;
-                sendRequest(actionIndex, allowedBytes);
+                memory.reserveWrite(getReservedBytes());
+                largeBytesByAction.forEach(this::sendRequest);
+                largeBytesByAction.clear();
             }
-            memory.reserveWrite(getReservedBytes());
         }
     }
 }

@@ -14,6 +14,8 @@ import wold.codec.ByteWriter;
  * @param plainResult null for a transaction, and otherwise the result of the plain write if the attempt commits
  */
 public record EntryPlan(List<Integer> actionIndexes, Result.@Nullable Written plainResult) {
+    public static final EntryPlan NO_ENTRIES = new EntryPlan(List.of(), null);
+
     /**
      * Returns the reasons of the actions, given those of all operations. The result has {@link Reason#STALE_ENTRIES} if no
      * reason holds independently of the prediction, so that the attempt must be abandoned.
