@@ -39,6 +39,7 @@ final class IndexMaintenance {
     private final Database database;
     private final Set<Integer> busyIndexIds = new HashSet<>();
     private final Set<Integer> recentlyReportedIds = new HashSet<>();
+    private final Set<Integer> emptiedIndexIds = new HashSet<>();
     private int broadcastMinIndexId;
 
     IndexMaintenance(ControlContext context, MapWriter writer, Database database) {
@@ -61,6 +62,10 @@ final class IndexMaintenance {
                         && index.status().state() == IndexStatus.State.BACKFILLING
                         && busyIndexIds.add(index.id())) {
                     pollBackfill(table, index);
+                } else if (index.status().state() == IndexStatus.State.FAILED
+                        && !emptiedIndexIds.contains(index.id())
+                        && busyIndexIds.add(index.id())) {
+                    dropFailedIndex(index.id());
                 }
             }
         }
@@ -79,6 +84,14 @@ final class IndexMaintenance {
                         finishRound(OLD_INDEXES_ID);
                     });
         }
+    }
+
+    /** No write maintains its entries, so they would outlast their items. Each controller does this once. */
+    private void dropFailedIndex(int indexId) {
+        runRound(indexId, (shard, onResult) -> database.dropTable(indexId, shard, onResult), () -> {
+            emptiedIndexIds.add(indexId);
+            finishRound(indexId);
+        });
     }
 
     private void pollBackfill(TableDefinition table, IndexDefinition index) {

@@ -84,6 +84,11 @@ public final class EncryptionApi {
                 node.getMap().deletedTables().entries().stream()
                         .map(entry -> entry.table().name())
                         .toList(),
+                node.getMap().tables().values().stream()
+                        .flatMap(table -> table.indexes().stream()
+                                .filter(index -> index.status().duplicateKey() != null)
+                                .map(index -> table.name() + "/" + index.name()))
+                        .toList(),
                 node
                         .queryLoops(loop -> loop.getRaft().listStatuses().stream()
                                 .map(status -> describeReplica(loop, status))

@@ -9,6 +9,7 @@ public record EncryptionReport(
         KeyRotation.Status keys,
         int quarantinedStateCount,
         List<String> deletedTables,
+        List<String> indexesWithDuplicateKey,
         List<Replica> replicas) {
 
     /** The replica has applied the entries through {@code finishedIndex}, and keeps none of their attempts and votes. */

@@ -66,6 +66,7 @@ class BackfillTest {
         assertThat(index.get("IndexStatus").asString()).isEqualTo("CREATION_FAILED");
         assertThat(index.at("/BackfillSummary/DuplicateKey/email/S").asString()).isEqualTo("email-7");
         assertThat(getErrorType(table.sendRequest("Scan", INDEX))).isEqualTo("ValidationException");
+        assertThat(table.listStoredIndexIds()).isEmpty();
 
         table.putMember("duplicate", "email-8");
         table.sendSuccessfulRequest("DeleteItem", formatKey("duplicate"));

@@ -61,6 +61,11 @@ public final class PurgeCommand implements Runnable {
                 .flatMap(report -> report.deletedTables().stream())
                 .distinct()
                 .forEach(name -> retentions.add("deleted table " + name + ", for a day or until `wold table purge`"));
+        reports.stream()
+                .flatMap(report -> report.indexesWithDuplicateKey().stream())
+                .distinct()
+                .forEach(
+                        name -> retentions.add("one key of the failed index " + name + ", until the index is deleted"));
         if (replicas.stream().anyMatch(EncryptionReport.Replica::hasBackupSnapshot)) {
             retentions.add("the snapshot of a running backup");
         }
