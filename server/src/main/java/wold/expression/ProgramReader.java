@@ -24,6 +24,7 @@ final class ProgramReader {
     private final ByteReader code = new ByteReader(program);
     private boolean itemExists;
     private int nameCount;
+    private int constantCount;
     private int[] constantOffsets = {};
 
     ProgramReader(WorkMeter meter) {
@@ -41,13 +42,22 @@ final class ProgramReader {
         setPosition(WritePrograms.HEADER_BYTES);
         meter.reset(WritePrograms.getActionCount(program), item == null ? 0 : item.length);
         nameCount = code.readCount();
-        int constantCount = nameCount + code.readCount();
+        constantCount = nameCount + code.readCount();
         if (constantCount > constantOffsets.length) {
             constantOffsets = new int[constantCount];
         }
         for (int index = 0; index < constantCount; index++) {
             constantOffsets[index] = skipValue();
         }
+    }
+
+    boolean hasEmptyValue() {
+        for (int index = nameCount; index < constantCount; index++) {
+            if (Value.wrap(program, constantOffsets[index]).getPayloadLength() == 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     int getPosition() {

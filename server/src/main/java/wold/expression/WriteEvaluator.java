@@ -1,5 +1,7 @@
 package wold.expression;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WriteAction.Kind;
@@ -51,6 +53,33 @@ public final class WriteEvaluator {
         }
     }
 
+    /** Returns the top-level attributes that an update sets to a constant without payload, such as an empty string. */
+    public static Map<Value, Value> listEmptyAssignments(byte[] program) {
+        var constants = new ProgramReader(new WorkMeter());
+        constants.open(program, null);
+        return WritePrograms.hasFlag(program, WritePrograms.HAS_UPDATE) && constants.hasEmptyValue()
+                ? new WriteEvaluator().readEmptyAssignments(program)
+                : Map.of();
+    }
+
+    private Map<Value, Value> readEmptyAssignments(byte[] program) {
+        Map<Value, Value> valuesByName = new HashMap<>();
+        skipToUpdate(program, null);
+        reader.readOpcode();
+        for (int remaining = reader.readInteger(); remaining > 0; remaining--) {
+            Value name = reader.readName();
+            int position = reader.getPosition();
+            if (reader.readOpcode() == Opcode.SET && reader.readOpcode() == Opcode.CONSTANT) {
+                valuesByName.put(name, reader.readConstant());
+            } else {
+                reader.setPosition(position);
+                PathTree.readTargets(reader);
+            }
+        }
+        valuesByName.values().removeIf(value -> value.getPayloadLength() > 0);
+        return valuesByName;
+    }
+
     /** Returns whether the condition of a put is attribute_not_exists, or a conjunction that starts with it. */
     public boolean requiresMissingAttribute(byte[] program) {
         if (!WritePrograms.hasFlag(program, WritePrograms.HAS_CONDITION)) {
@@ -66,13 +95,17 @@ public final class WriteEvaluator {
     }
 
     private PathTree readTargets(byte[] program, byte @Nullable [] oldItem) {
+        skipToUpdate(program, oldItem);
+        return PathTree.readTargets(reader);
+    }
+
+    private void skipToUpdate(byte[] program, byte @Nullable [] oldItem) {
         reader.open(program, oldItem);
         reader.skipValue();
         if (WritePrograms.hasFlag(program, WritePrograms.HAS_CONDITION)) {
             // Only the evaluation finds the end of the condition's instructions.
             conditions.evaluateCondition();
         }
-        return PathTree.readTargets(reader);
     }
 
     private Evaluation runProgram(byte[] program, byte @Nullable [] item) {

@@ -181,6 +181,15 @@ public final class IndexSchema implements KeySpace {
         }
     }
 
+    /** Throws {@link ValidationException} if {@code name} is a key of this index with the type of {@code emptyValue}. */
+    public void checkEmptyAssignment(Value name, Value emptyValue) {
+        if (rowKeys.contains(new Attribute(name, emptyValue.getType())) && emptyValue.getType() != ValueType.N) {
+            throw new ValidationException(
+                    "One or more parameter values are not valid. The update expression attempted to update a secondary index key to a value that is not supported. The AttributeValue for a key attribute cannot contain an empty %s value."
+                            .formatted(emptyValue.getType() == ValueType.S ? "string" : "binary"));
+        }
+    }
+
     @Override
     public byte[] encodeKey(byte[] keyAttributes) {
         Value map = Value.wrap(keyAttributes);

@@ -38,6 +38,11 @@ public record IndexStatus(
         return new IndexStatus(state, backfillPercent, indexedCount, skippedCount, null);
     }
 
+    /** Returns whether a backfill has reported any progress. */
+    public boolean hasProgress() {
+        return backfillPercent > 0 || indexedCount > 0;
+    }
+
     public boolean isMaintained() {
         return state != State.FAILED && state != State.DISCARDING;
     }

@@ -1,13 +1,16 @@
 package wold.transaction.protocol;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
+import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.item.IndexSchema;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
+import wold.item.Value;
 
 /**
  * One item's part of a write: its key, and a program that {@code wold.expression.WriteEvaluator} evaluates.
@@ -24,16 +27,19 @@ public record Operation(byte[] key, byte[] program, byte @Nullable [] indexes, l
         return new Operation(key, program, indexes, newEntryDigest);
     }
 
-    /** Returns an operation that maintains the indexes of {@code schema}. Throws {@link wold.item.ValidationException} for a put that does not fit them. */
+    /** Returns an operation that maintains the indexes of {@code schema}. Throws {@link wold.item.ValidationException} for a put or an empty value that does not fit them. */
     public static Operation bind(KeySchema schema, byte[] key, byte[] program) {
         byte[] indexes = schema.getEncodedIndexes();
         if (indexes == null || !WritePrograms.isWrite(program)) {
             return new Operation(key, program);
         }
         byte[] item = WritePrograms.findPutItem(program);
-        if (item != null) {
-            for (IndexSchema index : schema.getIndexes()) {
-                if (index.getDefinition().status().isMaintained()) {
+        Map<Value, Value> emptyValuesByName =
+                WritePrograms.isUpdate(program) ? WriteEvaluator.listEmptyAssignments(program) : Map.of();
+        for (IndexSchema index : schema.getIndexes()) {
+            if (index.getDefinition().status().isMaintained()) {
+                emptyValuesByName.forEach(index::checkEmptyAssignment);
+                if (item != null) {
                     index.checkItem(item);
                 }
             }

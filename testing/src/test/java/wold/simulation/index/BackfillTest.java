@@ -105,6 +105,21 @@ class BackfillTest {
     }
 
     @Test
+    void confirmsTheRetryOfAPutThatANewIndexWouldRefuse() {
+        String put = "'Item':{'k':{'S':'a'},'email':{'N':'1'}}";
+        api.invocationId = "call";
+        table.sendSuccessfulRequest("PutItem", put);
+        api.invocationId = null;
+        table.startBackfill(false);
+        table.awaitBackfill();
+
+        api.invocationId = "call";
+        assertThat(table.sendRequest("PutItem", put)).isEmpty();
+        api.invocationId = "other";
+        assertThat(getErrorType(table.sendRequest("PutItem", put))).isEqualTo("ValidationException");
+    }
+
+    @Test
     void keepsTheFenceAndThePlainRecordsThroughASplit() {
         TableDefinition oldDefinition = table.getDefinition();
         table.putMembers(50);

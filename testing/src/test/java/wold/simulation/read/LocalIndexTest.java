@@ -156,7 +156,8 @@ class LocalIndexTest {
             String put = "'Item':" + formatItem("a", 1, ",'code':" + value);
             String update = formatUpdate(1, "code", value);
             assertInvalid("PutItem", put, "IndexName: by-code");
-            assertInvalid("UpdateItem", update, "IndexName: by-code");
+            String updateError = value.equals("{'B':''}") ? "an empty binary value" : "IndexName: by-code";
+            assertInvalid("UpdateItem", update, updateError);
             assertThat(api.sendRequest(
                                     "BatchWriteItem",
                                     "{'RequestItems':{'events':[{'PutRequest':{%s}},{'PutRequest':{%s}}]}}"
@@ -169,7 +170,7 @@ class LocalIndexTest {
                                         "{'TransactItems':[{'Put':{%s,%s}},{%s,%s}}]}"
                                                 .formatted(validPut, TABLE, action, TABLE))
                                 .toString())
-                        .contains("Validation", "IndexName: by-code");
+                        .contains("Validation", action.endsWith(update) ? updateError : "IndexName: by-code");
             }
         }
         assertThat(listStoredRows()).isEmpty();

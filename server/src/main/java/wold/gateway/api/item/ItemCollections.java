@@ -77,9 +77,6 @@ final class ItemCollections {
 
     /** Writes the member for a batch or a transaction. */
     void writeMap(JsonGenerator json) {
-        if (byteCountsByTable.isEmpty()) {
-            return;
-        }
         json.writeObjectPropertyStart(MEMBER_NAME);
         byteCountsByTable.forEach((tableName, byteCounts) -> {
             json.writeArrayPropertyStart(tableName);

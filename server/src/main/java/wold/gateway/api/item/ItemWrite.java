@@ -3,6 +3,7 @@ package wold.gateway.api.item;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
+import wold.expression.Dialect;
 import wold.expression.ProgramPattern;
 import wold.expression.WriteAction;
 import wold.gateway.api.ApiContext;
@@ -27,7 +28,14 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
             throw missingTable;
         }
         byte[] program = context.compiler().compileWrite(schema, action);
-        return new ItemWrite(schema, action, Operation.bind(schema, action.encodeKey(schema), program));
+        byte[] key = action.encodeKey(schema);
+        // A lenient write is only looked up, and may have applied before the table got an index that refuses it.
+        return new ItemWrite(
+                schema,
+                action,
+                parameters.dialect == Dialect.LENIENT
+                        ? new Operation(key, program)
+                        : Operation.bind(schema, key, program));
     }
 
     static WriteAction createAction(WriteKind kind, Parameters parameters, int actionCount) {

@@ -124,7 +124,7 @@ record IndexSpecification(
                             case FAILED -> "CREATION_FAILED";
                         });
         if (status.state() == IndexStatus.State.BACKFILLING) {
-            json.writeBooleanProperty("Backfilling", true);
+            json.writeBooleanProperty("Backfilling", status.hasProgress());
         }
         if (!status.equals(IndexStatus.ACTIVE) && !status.isDeleting()) {
             json.writeObjectPropertyStart("BackfillSummary")

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
 import wold.gateway.api.ApiError;
@@ -16,6 +17,7 @@ import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.json.JsonReader;
 import wold.item.ConflictMode;
+import wold.item.IndexStatus;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
 import wold.metadata.MapStatus;
@@ -114,7 +116,7 @@ public final class TableRequests {
             throw new ValidationException("One UpdateTable request cannot change both a global index and the stream");
         }
         Consumer<TableDefinition> onUpdated = table -> {
-            Runnable respond = () -> respondWithTable(call, "TableDescription", table, Map.of());
+            Runnable respond = () -> respondWithUpdate(call, table, !settings.indexes.isEmpty());
             if (sharedSettings.enablesAccessLog()) {
                 call.fenceShards(respond);
             } else {
@@ -256,8 +258,25 @@ public final class TableRequests {
                 "it has deletion protection. Disable that with UpdateTable first"));
     }
 
+    /** As in DynamoDB, the response to a change of indexes says UPDATING, and an index that is not yet readable is empty. */
+    private static void respondWithUpdate(Call call, TableDefinition table, boolean changesIndexes) {
+        Map<Integer, TableSizes.Size> sizes = table.indexes().stream()
+                .filter(index -> index.status().state() == IndexStatus.State.BACKFILLING)
+                .collect(Collectors.toMap(index -> index.getKeySpaceId(table.id()), _ -> new TableSizes.Size(0, 0)));
+        respondWithTable(call, "TableDescription", table, sizes, changesIndexes ? "UPDATING" : "ACTIVE");
+    }
+
     static void respondWithTable(
             Call call, String memberName, TableDefinition table, Map<Integer, TableSizes.Size> sizesByKeySpace) {
+        respondWithTable(call, memberName, table, sizesByKeySpace, "ACTIVE");
+    }
+
+    private static void respondWithTable(
+            Call call,
+            String memberName,
+            TableDefinition table,
+            Map<Integer, TableSizes.Size> sizesByKeySpace,
+            String activeStatus) {
         String tableArn = call.getContext().tables().formatArn(table.name());
         BigDecimal creationSeconds = BigDecimal.valueOf(table.creationMillis(), 3);
         call.respondWithObject(json -> {
@@ -267,7 +286,7 @@ public final class TableRequests {
                     .writeStringProperty(
                             "TableStatus",
                             switch (table.state()) {
-                                case ACTIVE -> "ACTIVE";
+                                case ACTIVE -> activeStatus;
                                 case DELETING, PURGING -> "DELETING";
                                 case CREATING, UNDELETING, REPLACING -> "CREATING";
                             })
