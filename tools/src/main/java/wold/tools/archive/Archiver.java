@@ -3,24 +3,20 @@ package wold.tools.archive;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
-import wold.client.stream.StreamRecord;
 import wold.client.stream.StreamTransaction;
 import wold.client.stream.TransactionReader;
 import wold.tools.backup.BackupCommand;
 import wold.tools.backup.ClusterClient;
 import wold.tools.backup.DataFile;
-import wold.tools.backup.DataFileWriter;
 import wold.tools.backup.TableSchema;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
@@ -30,7 +26,6 @@ public final class Archiver {
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(1_500);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
-    private static final int MAX_FILE_BYTES = 256 << 20;
 
     private final BackupCommand options;
     private final AdminClient adminClient;
@@ -205,30 +200,17 @@ public final class Archiver {
             long startTimestamp,
             long endTimestamp)
             throws IOException, InterruptedException {
-        List<DataFile> files = new ArrayList<>();
-        for (boolean isComplete = false; !isComplete; ) {
-            String key = "data/" + startTimestamp + "-" + files.size() + ".json.gz";
-            Files.deleteIfExists(period.path().resolve(key));
-            try (var writer = new DataFileWriter(period.path(), key, options.cipher)) {
-                for (long byteCount = 0; !isComplete && byteCount < MAX_FILE_BYTES; ) {
-                    if (pending.isEmpty()
-                            && reader.getPosition().commitTimestamp() < endTimestamp
-                            && !reader.isEnded()) {
-                        pending.addAll(reader.pollTransactions(POLL_TIMEOUT));
-                    } else if (pending.isEmpty()
-                            || pending.getFirst().position().commitTimestamp() > endTimestamp) {
-                        isComplete = true;
-                    } else {
-                        for (StreamRecord record : pending.removeFirst().records()) {
-                            writer.writeLine(record.getJson());
-                            byteCount += record.getJson().length;
-                        }
-                    }
+        try (var writer = new ChangeWriter(period, startTimestamp, options.cipher)) {
+            while (true) {
+                while (!pending.isEmpty() && pending.getFirst().position().commitTimestamp() <= endTimestamp) {
+                    pending.removeFirst().records().forEach(record -> writer.addLine(record.getJson()));
                 }
-                writer.finishFile().ifPresent(files::add);
+                if (reader.getPosition().commitTimestamp() >= endTimestamp || reader.isEnded()) {
+                    return writer.finishFiles();
+                }
+                pending.addAll(reader.pollTransactions(POLL_TIMEOUT));
             }
         }
-        return files;
     }
 
     private void reportProgress(ArchiveDescription description, Checkpoint last, TableWindows windows) {

@@ -12,7 +12,7 @@ import wold.tools.backup.JsonFiles;
 import wold.tools.backup.TableSchema;
 import wold.tools.encryption.FileCipher;
 
-/** A file of a period, with one record of the stream of all tables on each line, in timestamp order. */
+/** A file of a period, with one record of the stream of all tables on each line. */
 record ChangeFile(Period period, DataFile file) {
     /** One line. */
     record Change(JsonNode json) {

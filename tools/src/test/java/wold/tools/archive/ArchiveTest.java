@@ -141,6 +141,25 @@ class ArchiveTest {
                 .isEmpty();
     }
 
+    @Test
+    void writesEachChangeToOneOfSeveralFiles() throws IOException {
+        Period period = createPeriod("a", 0, 1, 2);
+        String padding = " ".repeat(ChangeWriter.CHUNK_BYTES / 2);
+        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT)) {
+            IntStream.range(0, 11)
+                    .forEach(index -> writer.addLine(
+                            ("{\"TableNumber\":" + index + padding + "}").getBytes(StandardCharsets.UTF_8)));
+            List<DataFile> files = writer.finishFiles();
+            List<Integer> numbers = new ArrayList<>();
+            files.forEach(file -> new ChangeFile(period, file)
+                    .readChanges(FileCipher.PLAINTEXT, change -> numbers.add(change.getTableNumber())));
+            assertThat(files).hasSize(4);
+            assertThat(numbers)
+                    .containsExactlyInAnyOrderElementsOf(
+                            IntStream.range(0, 11).boxed().toList());
+        }
+    }
+
     private Map<String, Integer> selectTables(long seconds, String... names) throws IOException {
         JsonFiles.writeFile(
                 directory.resolve("archive.json"),
