@@ -31,9 +31,13 @@ public final class WritePrograms {
     private WritePrograms() {}
 
     /** Starts the program of a global index entry, which has only its header in common with the others. */
-    public static ByteWriter writeEntryHeader(ByteWriter writer, boolean isPut, int actionCount) {
-        return writer.writeByte((isPut ? Kind.PUT : Kind.DELETE).ordinal())
-                .writeByte(Math.min(actionCount, MEASURES_OLD_ITEM - 1));
+    public static ByteWriter writeEntryHeader(ByteWriter writer, boolean isPut) {
+        return writer.writeByte((isPut ? Kind.PUT : Kind.DELETE).ordinal()).writeByte(1);
+    }
+
+    /** {@code operationCount} is that of the entry's whole attempt. */
+    public static void setEntryHeader(byte[] program, int operationCount, boolean measuresUnits) {
+        program[1] = (byte) (Math.min(operationCount, MEASURES_OLD_ITEM - 1) | (measuresUnits ? MEASURES_OLD_ITEM : 0));
     }
 
     /** Returns false for a condition check. */

@@ -28,8 +28,13 @@ public final class IndexSchema implements KeySpace {
     private final List<Attribute> sortKeys;
     private final List<Attribute> rowKeys;
 
-    /** In the order of an item's members. Unused for {@link Projection#ALL}. */
+    /** In the order of an item's members. For {@link Projection#ALL}, only those of the keys. */
     private final List<Value> projectedNames;
+
+    /** The position of each of {@link #rowKeys} in {@link #projectedNames}. */
+    private final int[] keyPositions;
+
+    public record Entry(byte[] key, byte[] value) {}
 
     IndexSchema(KeySchema table, IndexDefinition definition) {
         this.table = table;
@@ -49,6 +54,10 @@ public final class IndexSchema implements KeySpace {
                 .distinct()
                 .sorted(Value::comparePayload)
                 .toList();
+        keyPositions = rowKeys.stream()
+                .map(Attribute::name)
+                .mapToInt(projectedNames::indexOf)
+                .toArray();
     }
 
     public KeySchema getTableSchema() {
@@ -114,15 +123,25 @@ public final class IndexSchema implements KeySpace {
 
     /** Returns the key of the entry of {@code item}, or null if the item is absent, or a key attribute is missing or invalid. */
     public byte @Nullable [] findEntryKey(byte @Nullable [] item) {
+        return item == null ? null : encodeEntryKey(Value.wrap(item).findMembers(projectedNames));
+    }
+
+    /** Returns {@link #findEntryKey} and {@link #projectItem} together, or null if the item has no entry. */
+    public @Nullable Entry findEntry(byte @Nullable [] item) {
         if (item == null) {
             return null;
         }
-        Value map = Value.wrap(item);
+        @Nullable Value[] members = Value.wrap(item).findMembers(projectedNames);
+        byte[] key = encodeEntryKey(members);
+        return key == null ? null : new Entry(key, projectsAllAttributes() ? item : encodeProjection(members));
+    }
+
+    private byte @Nullable [] encodeEntryKey(@Nullable Value[] members) {
         List<Value> values = new ArrayList<>(rowKeys.size());
         int remainingBytes = KeySchema.MAX_PARTITION_KEY_BYTES;
-        for (Attribute key : rowKeys) {
-            Value value = map.findMember(key.name());
-            if (value == null || value.getType() != key.type()) {
+        for (int keyIndex = 0; keyIndex < keyPositions.length; keyIndex++) {
+            Value value = members[keyPositions[keyIndex]];
+            if (value == null || value.getType() != rowKeys.get(keyIndex).type()) {
                 return null;
             }
             remainingBytes = (values.size() == partitionKeys.size() ? KeySchema.MAX_SORT_KEY_BYTES : remainingBytes)
@@ -138,15 +157,17 @@ public final class IndexSchema implements KeySpace {
 
     /** Returns the value of the entry of {@code item}. */
     public byte[] projectItem(byte[] item) {
-        if (projectsAllAttributes()) {
-            return item;
-        }
-        Value map = Value.wrap(item);
-        ItemWriter writer = new ItemWriter(128).beginContainer(ValueType.M);
-        for (Value name : projectedNames) {
-            Value value = map.findMember(name);
+        return projectsAllAttributes()
+                ? item
+                : encodeProjection(Value.wrap(item).findMembers(projectedNames));
+    }
+
+    private byte[] encodeProjection(@Nullable Value[] members) {
+        ItemWriter writer = new ItemWriter(192).beginContainer(ValueType.M);
+        for (int index = 0; index < members.length; index++) {
+            Value value = members[index];
             if (value != null) {
-                writer.writeValue(name).writeValue(value);
+                writer.writeValue(projectedNames.get(index)).writeValue(value);
             }
         }
         return writer.endSortedContainer().toByteArray();
@@ -245,13 +266,16 @@ public final class IndexSchema implements KeySpace {
         for (int index = partitionKeys.size(); index < values.size(); index++) {
             Value value = values.get(index);
             byte[] source = value.getArray();
-            for (int offset = value.getPayloadOffset(); offset < value.getEnd(); offset++) {
-                key.writeByte(source[offset]);
+            int startOffset = value.getPayloadOffset();
+            for (int offset = startOffset; offset < value.getEnd(); offset++) {
                 if (source[offset] == 0) {
-                    key.writeByte(ESCAPE);
+                    key.writeRaw(source, startOffset, offset + 1 - startOffset).writeByte(ESCAPE);
+                    startOffset = offset + 1;
                 }
             }
-            key.writeByte(0).writeByte(0);
+            key.writeRaw(source, startOffset, value.getEnd() - startOffset)
+                    .writeByte(0)
+                    .writeByte(0);
         }
         return key;
     }

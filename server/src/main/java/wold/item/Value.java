@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Invariants;
 
@@ -144,6 +145,23 @@ public final class Value {
             position = Encoding.getEnd(array, nameEnd);
         }
         return null;
+    }
+
+    /** Finds several members of this map in one pass. {@code sortedNames} are in the order of {@link #comparePayload}, as the members are. */
+    public @Nullable Value[] findMembers(List<Value> sortedNames) {
+        @Nullable Value[] values = new Value[sortedNames.size()];
+        int nameIndex = 0;
+        for (int position = payloadOffset; position < end && nameIndex < values.length; ) {
+            Value name = sortedNames.get(nameIndex);
+            int order = Encoding.comparePayloads(name.array, name.offset, array, position);
+            if (order >= 0) {
+                int nameEnd = Encoding.getEnd(array, position);
+                values[nameIndex] = order == 0 ? new Value(array, nameEnd) : null;
+                position = Encoding.getEnd(array, nameEnd);
+            }
+            nameIndex += order <= 0 ? 1 : 0;
+        }
+        return values;
     }
 
     /** Compares two strings, two numbers or two binaries in sort key order. */

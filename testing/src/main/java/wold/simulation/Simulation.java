@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -35,6 +36,7 @@ import wold.transaction.protocol.Result;
 
 /** A started cluster with one table and a recording client, and the audit that every seed and scenario ends with. */
 public final class Simulation {
+
     private static final int MAX_REPORTED_VIOLATIONS = 3;
     private static final long BOOTSTRAP_POLL_NANOS = 20 * Scheduler.MILLISECOND;
     /** A reply from the client's site precedes the end of the marks by less than a round trip. */
@@ -140,11 +142,22 @@ public final class Simulation {
         });
     }
 
+    /** Small limits allow a follower as little as 1 KB per round trip. So the timeout restarts if one still lags, and a quarter of the lag has gone. */
     public void waitUntilQuiescent() {
+        long startLag = inspector.sumLagEntries();
+        long deadlineNanos = scheduler.getNanos() + LIVENESS_TIMEOUT_NANOS;
+        BooleanSupplier isQuiescent = () -> inspector.findUnfinishedWork().isEmpty();
+        BooleanSupplier isCatchingUp = () -> scheduler.getNanos() > deadlineNanos
+                && cluster.settings.hasSmallLimits()
+                && inspector.sumLagEntries() > 0
+                && inspector.sumLagEntries() < startLag * 3 / 4;
         scheduler.runUntil(
                 LIVENESS_TIMEOUT_NANOS,
-                () -> inspector.findUnfinishedWork().isEmpty(),
+                () -> isQuiescent.getAsBoolean() || isCatchingUp.getAsBoolean(),
                 () -> inspector.findUnfinishedWork().orElse(""));
+        if (!isQuiescent.getAsBoolean()) {
+            waitUntilQuiescent();
+        }
     }
 
     /** A reservation for a writer causes conflicts like a mark, but only in a pipelined table. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wold.item.IndexStatus;
 import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.TableDefinition;
@@ -42,7 +43,11 @@ public final class TableSizes {
 
     /** Passes on the sizes of a table and of its indexes by key space, without those for which a shard does not answer. */
     public void estimateSizes(TableDefinition table, Consumer<Map<Integer, Size>> callback) {
-        List<Integer> keySpaceIds = table.listKeySpaceIds();
+        // Clients poll for the end of a backfill, whose new entries make each sample expensive.
+        List<Integer> keySpaceIds = table.withIndexes(table.indexes().stream()
+                        .filter(index -> index.status().state() == IndexStatus.State.ACTIVE)
+                        .toList())
+                .listKeySpaceIds();
         Map<Integer, Size> sizes = new HashMap<>();
         int[] remainingCount = {keySpaceIds.size()};
         for (int keySpaceId : keySpaceIds) {

@@ -13,6 +13,7 @@ import wold.codec.ByteWriter;
 import wold.expression.WriteEvaluator;
 import wold.expression.WritePrograms;
 import wold.item.IndexSchema;
+import wold.item.KeyLayout;
 import wold.item.Value;
 import wold.load.Refusal;
 import wold.routing.Router;
@@ -37,9 +38,6 @@ import wold.transaction.support.RequestMemory;
 public final class EntryPredictor {
     /** The client's actions with their {@link Operation#entryDigest}, and then the entry operations, if there are any. */
     record Prediction(OperationList operations, @Nullable EntryPlan plan) {}
-
-    /** One operation on an entry, for the action at {@code actionIndex}. */
-    private record PlannedWrite(EntryWrite write, int actionIndex) {}
 
     private final Router router;
     private final Admission admission;
@@ -73,20 +71,22 @@ public final class EntryPredictor {
     @Nullable
     Prediction predictEntries(
             OperationList encoded, boolean isRepeated, Consumer<Prediction> onPredicted, Consumer<Result> onFailure) {
-        List<Operation> actions = List.copyOf(encoded);
-        List<List<Operation>> entriesByAction = new ArrayList<>(actions.size());
+        var entries = new ActionEntries(encoded);
         Lookup lookup = null;
-        for (int index = 0; index < actions.size(); index++) {
-            Operation action = actions.get(index);
-            List<Operation> entries = !hasGlobalIndex(action) ? List.of() : isRepeated ? null : assumeEntries(action);
-            entriesByAction.add(entries == null ? List.of() : entries);
-            if (entries == null) {
-                lookup =
-                        lookup == null ? new Lookup(encoded, actions, entriesByAction, onPredicted, onFailure) : lookup;
-                lookup.sendRequest(index, memory.getSmallVoteBytes(1, actions.size()));
+        for (int index = 0; index < encoded.size(); index++) {
+            Operation action = encoded.hasIndexes(index) ? encoded.get(index) : null;
+            if (action == null || !hasGlobalIndex(action)) {
+                continue;
+            }
+            List<Operation> assumed = isRepeated ? null : assumeEntries(action);
+            if (assumed == null) {
+                lookup = lookup == null ? new Lookup(encoded, entries, onPredicted, onFailure) : lookup;
+                lookup.sendRequest(index, memory.getSmallVoteBytes(1, encoded.size()));
+            } else {
+                entries.addEntries(index, action, assumed, Operation.ASSUMES_NEW_ITEM);
             }
         }
-        return lookup == null ? createPrediction(encoded, actions, entriesByAction) : null;
+        return lookup == null ? entries.createPrediction() : null;
     }
 
     private boolean hasGlobalIndex(Operation action) {
@@ -115,49 +115,62 @@ public final class EntryPredictor {
                 : null;
     }
 
-    private Prediction createPrediction(
-            OperationList encoded, List<Operation> actions, List<List<Operation>> entriesByAction) {
-        List<Operation> operations = new ArrayList<>(actions);
-        var writesByKey = new TreeMap<byte[], PlannedWrite>(Arrays::compareUnsigned);
-        for (int index = 0; index < actions.size(); index++) {
-            List<Operation> entries = entriesByAction.get(index);
-            if (!entries.isEmpty()) {
-                operations.set(index, actions.get(index).withEntryDigest(indexChanges.computeDigest(entries, null)));
+    /** The entry operations of one transaction, as they become known. */
+    private final class ActionEntries {
+        private final OperationList actions;
+        private final long[] digests;
+        private final List<Operation> entries = new ArrayList<>(4);
+        private final List<Integer> actionIndexes = new ArrayList<>(4);
+        private final Map<byte[], Integer> positionsByUniqueKey = new TreeMap<>(Arrays::compareUnsigned);
+        private boolean measuresUnits;
+
+        ActionEntries(OperationList actions) {
+            this.actions = actions;
+            digests = new long[actions.size()];
+        }
+
+        void addEntries(int actionIndex, Operation action, List<Operation> newEntries, long digest) {
+            digests[actionIndex] = newEntries.isEmpty() ? 0 : digest;
+            measuresUnits = WritePrograms.measuresOldItem(action.program());
+            for (Operation entry : newEntries) {
+                Integer position = KeyLayout.isUniqueEntry(entry.key())
+                        ? positionsByUniqueKey.putIfAbsent(entry.key(), entries.size())
+                        : null;
+                if (position == null) {
+                    entries.add(entry);
+                    actionIndexes.add(actionIndex);
+                } else {
+                    mergeEntry(position, EntryWrite.decode(entry.program()), actionIndex);
+                }
+            }
+        }
+
+        /** A violation is reported for the last action that takes the key. */
+        private void mergeEntry(int position, EntryWrite write, int actionIndex) {
+            Operation entry = entries.get(position);
+            EntryWrite other = EntryWrite.decode(entry.program());
+            if (write.takesKey() && (!other.takesKey() || actionIndex > actionIndexes.get(position))) {
+                actionIndexes.set(position, actionIndex);
+            }
+            entries.set(
+                    position, new Operation(entry.key(), other.mergeWith(write).encode(scratch)));
+        }
+
+        Prediction createPrediction() {
+            if (entries.isEmpty()) {
+                return new Prediction(actions, null);
             }
             for (Operation entry : entries) {
-                writesByKey.merge(
-                        entry.key(),
-                        new PlannedWrite(EntryWrite.decode(entry.program()), index),
-                        EntryPredictor::mergeWrites);
+                WritePrograms.setEntryHeader(entry.program(), actions.size() + entries.size(), measuresUnits);
             }
+            return new Prediction(actions.withEntries(digests, entries, scratch), new EntryPlan(actionIndexes, null));
         }
-        if (writesByKey.isEmpty()) {
-            return new Prediction(encoded, null);
-        }
-        List<Integer> actionIndexes = new ArrayList<>(writesByKey.size());
-        writesByKey.forEach((key, planned) -> {
-            byte[] program = planned.write.encode(actions.size() + writesByKey.size(), scratch);
-            if (WritePrograms.measuresOldItem(actions.getFirst().program())) {
-                WritePrograms.requireOldItemSize(program);
-            }
-            operations.add(new Operation(key, program));
-            actionIndexes.add(planned.actionIndex);
-        });
-        return new Prediction(OperationList.encodeOperations(operations, scratch), new EntryPlan(actionIndexes, null));
-    }
-
-    /** A violation is reported for the last action that takes the key. */
-    private static PlannedWrite mergeWrites(PlannedWrite earlier, PlannedWrite later) {
-        return new PlannedWrite(
-                earlier.write.mergeWith(later.write),
-                later.write.value() == null || later.write.keepsKey() ? earlier.actionIndex : later.actionIndex);
     }
 
     /** The requests to the leaders of one transaction's items. */
     private final class Lookup {
         private final OperationList encoded;
-        private final List<Operation> actions;
-        private final List<List<Operation>> entriesByAction;
+        private final ActionEntries entries;
         private final Consumer<Prediction> onPredicted;
         private final Consumer<Result> onFailure;
 
@@ -174,13 +187,11 @@ public final class EntryPredictor {
 
         Lookup(
                 OperationList encoded,
-                List<Operation> actions,
-                List<List<Operation>> entriesByAction,
+                ActionEntries entries,
                 Consumer<Prediction> onPredicted,
                 Consumer<Result> onFailure) {
             this.encoded = encoded;
-            this.actions = actions;
-            this.entriesByAction = entriesByAction;
+            this.entries = entries;
             this.onPredicted = onPredicted;
             this.onFailure = onFailure;
             memory.reserveWrite(getReservedBytes());
@@ -191,17 +202,17 @@ public final class EntryPredictor {
         }
 
         void sendRequest(int actionIndex, int allowedBytes) {
-            Operation action = actions.get(actionIndex);
+            Operation action = encoded.get(actionIndex);
             pendingCount++;
             requests.sendRequest(
                     router.getRanges().getShardOfKey(action.key()),
                     new Request.Index(new IndexRequest.PredictEntries(action, allowedBytes)),
-                    result -> handleResult(actionIndex, allowedBytes, result));
+                    result -> handleResult(actionIndex, action, allowedBytes, result));
         }
 
-        private void handleResult(int actionIndex, int allowedBytes, Result result) {
-            if (result instanceof Result.Index(IndexResult.Predicted(List<Operation> entries))) {
-                entriesByAction.set(actionIndex, entries);
+        private void handleResult(int actionIndex, Operation action, int allowedBytes, Result result) {
+            if (result instanceof Result.Index(IndexResult.Predicted(List<Operation> predicted))) {
+                entries.addEntries(actionIndex, action, predicted, indexChanges.computeDigest(predicted, null));
             } else if (result instanceof Result.Sizes(List<Integer> byteCounts)) {
                 largeBytesByAction.put(actionIndex, byteCounts.getFirst());
                 addedBytes += byteCounts.getFirst() - allowedBytes;
@@ -215,7 +226,7 @@ public final class EntryPredictor {
             if (failure != null) {
                 onFailure.accept(failure);
             } else if (largeBytesByAction.isEmpty()) {
-                onPredicted.accept(createPrediction(encoded, actions, entriesByAction));
+                onPredicted.accept(entries.createPrediction());
             } else {
                 requestLargeEntries();
             }
@@ -228,7 +239,7 @@ public final class EntryPredictor {
             Refusal refusal = admission.checkWriteMemory(getReservedBytes());
             if (entryBytes > RequestMemory.MAX_TRANSACTION_BYTES) {
                 onFailure.accept(new Result.Cancelled(
-                        Collections.nCopies(actions.size(), Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE)),
+                        Collections.nCopies(encoded.size(), Reason.createInvalid(RequestMemory.TRANSACTION_TOO_LARGE)),
                         -1));
             } else if (refusal != null) {
                 onFailure.accept(new Result.Refused(refusal));

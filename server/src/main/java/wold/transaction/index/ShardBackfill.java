@@ -127,16 +127,16 @@ final class ShardBackfill {
             var entriesByShard = new HashMap<Integer, List<Entry>>();
             for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
                 byte[] item = rows.get(rowIndex).value();
-                byte[] key = index.findEntryKey(item);
+                IndexSchema.Entry entry = index.findEntry(item);
                 valueBytes += item.length;
-                indexedRows.set(rowIndex, key != null);
-                skippedRows.set(rowIndex, key == null && index.hasAllKeys(item));
-                if (key != null && !copiedKeys.contains(rows.get(rowIndex).key())) {
-                    byte[] program = EntryWrite.create(index, item, index.projectItem(item), false)
-                            .encode(1, scratch);
+                indexedRows.set(rowIndex, entry != null);
+                skippedRows.set(rowIndex, entry == null && index.hasAllKeys(item));
+                if (entry != null && !copiedKeys.contains(rows.get(rowIndex).key())) {
+                    byte[] program =
+                            EntryWrite.create(index, item, entry.value(), false).encode(scratch);
                     entriesByShard
-                            .computeIfAbsent(router.getRanges().getShardOfKey(key), _ -> new ArrayList<>())
-                            .add(new Entry(new Operation(key, program), rowIndex));
+                            .computeIfAbsent(router.getRanges().getShardOfKey(entry.key()), _ -> new ArrayList<>())
+                            .add(new Entry(new Operation(entry.key(), program), rowIndex));
                 }
             }
             background.chargeBytes(valueBytes);

@@ -52,7 +52,7 @@ public final class IndexChanges {
     /** Returns the operations on global entries for a change of an item, or none if that is invalid. */
     public List<Operation> predictEntries(Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
         try {
-            return createGlobalOperations(computeChanges(operation, oldItem, newItem));
+            return createGlobalOperations(computeChanges(operation, oldItem, newItem, false));
         } catch (ValidationException _) {
             return List.of();
         }
@@ -71,28 +71,29 @@ public final class IndexChanges {
     }
 
     /** Omits the entries that stay the same. Throws {@link ValidationException} if {@code newItem} does not fit an index. */
-    List<EntryChange> computeChanges(Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+    List<EntryChange> computeChanges(
+            Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem, boolean omitsGlobal) {
         List<EntryChange> changes = new ArrayList<>();
         int byteCount = 0;
         for (IndexSchema index : listIndexes(operation)) {
-            if (!index.getDefinition().status().isMaintained()) {
+            if (!index.getDefinition().status().isMaintained()
+                    || (omitsGlobal && index.getDefinition().isGlobal())) {
                 continue;
             }
-            if (newItem != null) {
+            IndexSchema.Entry oldEntry = index.findEntry(oldItem);
+            IndexSchema.Entry newEntry = index.findEntry(newItem);
+            if (newItem != null && (newEntry == null || !index.getDefinition().isGlobal())) {
                 index.checkChange(oldItem, newItem);
             }
-            byte[] oldKey = index.findEntryKey(oldItem);
-            byte[] newKey = index.findEntryKey(newItem);
-            byte[] oldValue = oldItem == null || oldKey == null ? null : index.projectItem(oldItem);
-            if (oldKey != null && !Arrays.equals(oldKey, newKey)) {
-                changes.add(new EntryChange(index, oldKey, oldValue, null));
-                byteCount += oldKey.length;
+            byte[] oldValue = oldEntry == null ? null : oldEntry.value();
+            if (oldEntry != null && (newEntry == null || !Arrays.equals(oldEntry.key(), newEntry.key()))) {
+                changes.add(new EntryChange(index, oldEntry.key(), oldValue, null));
+                byteCount += oldEntry.key().length;
                 oldValue = null;
             }
-            byte[] newValue = newItem == null || newKey == null ? null : index.projectItem(newItem);
-            if (newKey != null && !Arrays.equals(oldValue, newValue)) {
-                changes.add(new EntryChange(index, newKey, oldValue, newValue));
-                byteCount += newKey.length + PayloadSizes.getItemBytes(newValue);
+            if (newEntry != null && !Arrays.equals(oldValue, newEntry.value())) {
+                changes.add(new EntryChange(index, newEntry.key(), oldValue, newEntry.value()));
+                byteCount += newEntry.key().length + PayloadSizes.getItemBytes(newEntry.value());
             }
             if (byteCount > RequestMemory.MAX_TRANSACTION_BYTES) {
                 throw new ValidationException(RequestMemory.TRANSACTION_TOO_LARGE);
@@ -113,7 +114,7 @@ public final class IndexChanges {
                                         item,
                                         change.newValue,
                                         change.oldValue != null && change.newValue != null)
-                                .encode(1, scratch)));
+                                .encode(scratch)));
             }
         }
         return operations;

@@ -128,9 +128,11 @@ public final class WriteSetEvaluator {
                 leader.requireIndex(index);
             }
         }
+        // The global entries of a put follow from its program alone if it creates the item.
+        boolean isPredicted = operation.entryDigest() == Operation.ASSUMES_NEW_ITEM && effect.oldItem() == null;
         List<IndexChanges.EntryChange> changes;
         try {
-            changes = computeEntryChanges(operation, effect);
+            changes = computeEntryChanges(operation, effect, isPredicted);
         } catch (ValidationException e) {
             return new Effect(null, Reason.createInvalid(e.getMessage()), effect.oldItem(), effect.keyHash());
         }
@@ -149,15 +151,16 @@ public final class WriteSetEvaluator {
         writeSet.globalEntries = indexChanges.createGlobalOperations(changes);
         writeSet.entryDigest =
                 indexChanges.computeDigest(writeSet.globalEntries, returnsItem ? effect.oldItem() : null);
-        return isVote && writeSet.entryDigest != operation.entryDigest()
+        return isVote && !isPredicted && writeSet.entryDigest != operation.entryDigest()
                 ? new Effect(null, Reason.STALE_ENTRIES, effect.oldItem(), effect.keyHash())
                 : effect;
     }
 
-    private List<IndexChanges.EntryChange> computeEntryChanges(Operation operation, Effect effect) {
+    private List<IndexChanges.EntryChange> computeEntryChanges(
+            Operation operation, Effect effect, boolean omitsGlobal) {
         return effect.change() != null && effect.change().isWrite()
                 ? indexChanges.computeChanges(
-                        operation, effect.oldItem(), effect.change().value())
+                        operation, effect.oldItem(), effect.change().value(), omitsGlobal)
                 : List.of();
     }
 
@@ -165,7 +168,7 @@ public final class WriteSetEvaluator {
     List<Integer> listIndexUnits(Operation operation, Effect effect) {
         return operation.indexes() == null || !WritePrograms.measuresOldItem(operation.program())
                 ? List.of()
-                : computeEntryChanges(operation, effect).stream()
+                : computeEntryChanges(operation, effect, false).stream()
                         .flatMap(change -> Stream.of(change.index().getKeySpaceId(), change.getWriteUnits()))
                         .toList();
     }

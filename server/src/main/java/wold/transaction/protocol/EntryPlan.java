@@ -23,7 +23,7 @@ public record EntryPlan(List<Integer> actionIndexes, Result.@Nullable Written pl
     public List<Reason> foldReasons(List<Reason> reasons) {
         int actionCount = reasons.size() - actionIndexes.size();
         List<Reason> folded = new ArrayList<>(reasons.subList(0, actionCount));
-        boolean isMispredicted = folded.stream().anyMatch(EntryPlan::isStale);
+        boolean isMispredicted = folded.contains(Reason.STALE_ENTRIES);
         for (int index = 0; !isMispredicted && index < actionIndexes.size(); index++) {
             Reason reason = reasons.get(actionCount + index);
             if (folded.get(actionIndexes.get(index)).code() == Reason.Code.NONE && !isStale(reason)) {
@@ -31,7 +31,7 @@ public record EntryPlan(List<Integer> actionIndexes, Result.@Nullable Written pl
             }
         }
         folded.replaceAll(reason -> isStale(reason) ? Reason.NONE : reason);
-        if (folded.stream().allMatch(reason -> reason.code() == Reason.Code.NONE)) {
+        if (Collections.frequency(folded, Reason.NONE) == actionCount) {
             Collections.fill(folded, Reason.STALE_ENTRIES);
         }
         return folded;

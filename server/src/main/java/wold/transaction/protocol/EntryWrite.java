@@ -43,10 +43,8 @@ public record EntryWrite(byte @Nullable [] value, String indexName, List<byte[]>
                 : new EntryWrite(value, "", List.of(), false);
     }
 
-    /** {@code operationCount} is that of the whole attempt. */
-    public byte[] encode(int operationCount, ByteWriter scratch) {
-        WritePrograms.writeEntryHeader(scratch.truncate(0), value != null, operationCount)
-                .writeNullableBytes(value);
+    public byte[] encode(ByteWriter scratch) {
+        WritePrograms.writeEntryHeader(scratch.truncate(0), value != null).writeNullableBytes(value);
         if (!indexName.isEmpty()) {
             FieldCodec.writeList(
                     scratch.writeBytes(indexName.getBytes(StandardCharsets.UTF_8)), ownerKeys, ByteWriter::writeBytes);
@@ -64,7 +62,11 @@ public record EntryWrite(byte @Nullable [] value, String indexName, List<byte[]>
                         ? List.of()
                         : Stream.concat(ownerKeys.stream(), other.ownerKeys.stream())
                                 .toList(),
-                false);
+                !takesKey() && !other.takesKey());
+    }
+
+    public boolean takesKey() {
+        return value != null && !keepsKey;
     }
 
     public boolean isClaimedTwice() {

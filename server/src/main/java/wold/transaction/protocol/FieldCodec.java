@@ -86,6 +86,13 @@ public final class FieldCodec {
         return new Operation(reader.readBytes(), reader.readBytes(), indexes, entryDigest);
     }
 
+    /** Advances from the start of an operation that has indexes. */
+    static ByteReader skipToEntryDigest(ByteReader reader) {
+        reader.readVarint();
+        reader.skip(reader.readVarint());
+        return reader;
+    }
+
     /** Advances from the start of an operation to its key, and returns the key's length. */
     static int skipToKey(ByteReader reader) {
         int keyLength = reader.readVarint();

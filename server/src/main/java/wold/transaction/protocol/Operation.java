@@ -19,6 +19,9 @@ import wold.item.Value;
  * @param entryDigest of the operations on global entries that the attempt has for this one, or 0 if it has none
  */
 public record Operation(byte[] key, byte[] program, byte @Nullable [] indexes, long entryDigest) {
+    /** The {@link #entryDigest} of a put whose entries are those of a new item. Other digests are odd. */
+    public static final long ASSUMES_NEW_ITEM = 2;
+
     public Operation(byte[] key, byte[] program) {
         this(key, program, null, 0);
     }

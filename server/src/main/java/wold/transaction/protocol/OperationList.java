@@ -80,12 +80,33 @@ public final class OperationList extends AbstractList<Operation> implements Rand
     }
 
     public boolean hasIndexes() {
-        for (int index = 0; index < bounds.length; index += 2) {
-            if (bytes[bounds[index]] == FieldCodec.INDEXES_TAG) {
+        for (int index = 0; index < size(); index++) {
+            if (hasIndexes(index)) {
                 return true;
             }
         }
         return false;
+    }
+
+    public boolean hasIndexes(int index) {
+        return bytes[bounds[2 * index]] == FieldCodec.INDEXES_TAG;
+    }
+
+    /** Returns these operations with their {@code entryDigests}, and then {@code entries}. */
+    public OperationList withEntries(long[] entryDigests, List<Operation> entries, ByteWriter scratch) {
+        scratch.truncate(0).writeVarint(size() + entries.size());
+        for (int index = 0; index < size(); index++) {
+            int offset = bounds[2 * index];
+            if (entryDigests[index] != 0) {
+                int digestOffset =
+                        FieldCodec.skipToEntryDigest(openOperation(index)).getPosition();
+                scratch.writeRaw(bytes, offset, digestOffset - offset).writeLong(entryDigests[index]);
+                offset = digestOffset + Long.BYTES;
+            }
+            scratch.writeRaw(bytes, offset, bounds[2 * index + 1] - offset);
+        }
+        entries.forEach(entry -> FieldCodec.writeOperation(scratch, entry));
+        return readFrom(new ByteReader(scratch.getArray()));
     }
 
     /** Returns {@link KeyLayout#getPrefix} of the operation's key. */
