@@ -167,6 +167,8 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
             // An array of half a region bypasses the young generation, and a burst allocates many
             // (journal/overload.md).
             options.add("-XX:G1HeapRegionSize=" + Long.highestOneBit(Math.clamp(heapMib / 128, 1, 8)) + "m");
+            // Beside so large a young generation, the adaptive threshold starts one marking cycle after the other.
+            options.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=30"));
         }
         return options;
     }
