@@ -80,10 +80,13 @@ public enum ApiError {
                 ? response
                 : Response.createJson(
                         response.status(), streamed.chunks().iterator().next());
-        return Arrays.stream(values())
-                .filter(error -> error.isTypeOf(start))
-                .findFirst()
-                .orElse(INTERNAL);
+        // Every conflict calls this, and the code of a stream would be cold in the CPU cache.
+        for (ApiError error : values()) {
+            if (error.isTypeOf(start)) {
+                return error;
+            }
+        }
+        return INTERNAL;
     }
 
     public String getTypeName() {
