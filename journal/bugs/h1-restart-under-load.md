@@ -39,7 +39,7 @@ which would turn a slow recovery into a permanent overload.
 
 **Cost.** A single restarted node that lags only for its compilers keeps the leaders that it has received, if it is its site's only node.
 
-**Tests.** `CompilerTimeAccountTest`, which fails without the credit.
+**Tests.** `JvmTimeAccountTest`, which fails without the credit.
 `RecoveryUnderLoadTest.recoversFromRestartOfAllNodesOnceTheirCpuCostIsNormal` requires a recovery after 10 s at ten times the CPU cost.
 
 `recoversWithinTenSecondsOfARestartOfAllNodesThatCompileOnOneCore` is expected to fail, with 76% on time after 12 s. The simulator has no compiler, so `CompilerModel` applies the

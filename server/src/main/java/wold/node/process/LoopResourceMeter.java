@@ -1,14 +1,24 @@
 package wold.node.process;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.TimeUnit;
+import java.lang.management.RuntimeMXBean;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
 import wold.runtime.ResourceMeter;
 
 /** The resource usage of one loop's thread and of the node's data directory. */
 final class LoopResourceMeter implements ResourceMeter {
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    private final CompilerTimeAccount account = new CompilerTimeAccount();
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
+    private final CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
+    private final JvmTimeAccount account = new JvmTimeAccount();
     private final LoopThread thread;
     private final DiskMeter diskMeter;
 
@@ -19,13 +29,16 @@ final class LoopResourceMeter implements ResourceMeter {
 
     @Override
     public ThreadTimes readThreadTimes() {
-        return account.addSample(new CompilerTimeAccount.Sample(
-                new ThreadTimes(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(), thread.getBusyNanos()),
-                TimeUnit.MILLISECONDS.toNanos(
-                                ManagementFactory.getRuntimeMXBean().getUptime())
+        long pauseMillis = 0;
+        for (GarbageCollectorMXBean collector : collectors) {
+            pauseMillis += collector.getCollectionTime();
+        }
+        return account.addSample(new JvmTimeAccount.Sample(
+                new ThreadTimes(threads.getCurrentThreadCpuTime(), thread.getBusyNanos()),
+                MILLISECONDS.toNanos(runtime.getUptime())
                         - system.getProcessCpuTime() / system.getAvailableProcessors(),
-                TimeUnit.MILLISECONDS.toNanos(
-                        ManagementFactory.getCompilationMXBean().getTotalCompilationTime())));
+                MILLISECONDS.toNanos(compiler.getTotalCompilationTime()),
+                MILLISECONDS.toNanos(pauseMillis)));
     }
 
     @Override
