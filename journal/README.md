@@ -14,7 +14,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 ## API
 
 - [public-api](public-api.md): The only API is DynamoDB's JSON protocol.
-- [api-compatibility](api-compatibility.md): Consumed capacity, table sizes and legacy parameters add no work to a purchase.
+- [api-compatibility](api-compatibility.md): Consumed capacity, table sizes and legacy parameters add no work to a purchase. Errors follow DynamoDB's order and wording.
 - [gateway](gateway.md): Our own HTTP/2 streams, JSON reader and learned request patterns.
 - [page-ends](page-ends.md): A page ends only at its limits, and a busy shard is read last.
 - [access-rights](access-rights.md): Rights are checked by operation, table and compiled program; the map holds a coarse time of last use.

@@ -64,8 +64,30 @@ DynamoDB reports all constraint violations together, each with its path. Trackin
 validator would state each rule twice. So the reader records a byte offset and continues with a valid substitute, and a second parser
 finds the paths only for an error. A 15 MB request with a violation at its end took 113 ms, and 114 ms to be refused for its item's size.
 
-DynamoDB's data calls say only "Requested resource not found". Wold keeps the table's name after that text, and after the message of a
-`ValidationError` reason, although tests that compare whole messages fail on it.
+
 
 PynamoDB 6.0.2 then ran against three nodes: tables with and without throughput, versioned saves, updates, batches, paged queries, a
 rate-limited scan, counts, and transactions with a resent token and a failed condition.
+
+## Conformance
+
+Parity Suite passed 1,108 of its 1,474 tests of items and tables. The failures were of few kinds. Each row is a count of the tests that failed before.
+
+| kind | tests | change |
+| --- | --- | --- |
+| An invalid value ended the parse, and hid the errors that DynamoDB reports first | about 85 | `Parameters` keeps the first value error, skips the value, and throws it after the constraints |
+| The wording of values' and expressions' errors | about 60 | A single write prefixes the errors that do not depend on its table |
+| ARNs | 29 | `TableNames` checks each segment, and capacity repeats the request's spelling |
+| The size of an update's values | 26 | `ValueCheck.UpdateSize`. A statement that uses one value over eight times is not learned as a pattern, because small values could then exceed it |
+| Batches resolved each table while they read it | about 25 | `RequestItems` reads all tables first |
+| Table settings were accepted and forgotten | about 25 | `Provisioning` stores them |
+| Wold's additions to messages | 19 | Removed, except where the caller cannot know the table: a request on several |
+
+| option for the order of errors | finding |
+| --- | --- |
+| A second validator over a JSON tree, run after a failure | It states each rule twice, and a tree is many times the size of a 16 MB body. Not built |
+| One consistent order | DynamoDB has two validators that disagree, so by the tests' text either order fails 13 or more. Not built |
+| One predicate selects between both orders | Chosen. A request that lacks a required member or has over 62 levels gets the fallback's order |
+
+The result is 1,423. [The manual](../docs/applications/conformance.md) lists the rest. Reporting read units for a replay would gain six, but needs a flag in the
+commit's result, and makes a replay differ from its original.

@@ -21,6 +21,9 @@ public final class ExpressionCompiler {
 
     public static final int MAX_SUBSTITUTION_BYTES = 2 * 1024 * 1024;
 
+    /** The total size of the values that {@link #checksValueContent} considers. */
+    public static final int MAX_SMALL_VALUE_BYTES = 48 << 10;
+
     /** The weight of a template is the length of its source plus a constant. It retains up to 32 bytes per unit. */
     static final int MAX_CACHE_WEIGHT = 64 * 1024;
 
@@ -51,7 +54,7 @@ public final class ExpressionCompiler {
                 storesAttributes ? action.attributes : NO_ATTRIBUTES);
     }
 
-    /** Returns whether a valid {@code action} could become invalid with other small values of the same types. */
+    /** Returns whether a valid {@code action} could become invalid with other values of the same types, up to {@link #MAX_SMALL_VALUE_BYTES}. */
     public boolean checksValueContent(WriteAction action) {
         return getTemplate(createSource(action), action.names, action.values).checksValueContent();
     }
@@ -136,9 +139,11 @@ public final class ExpressionCompiler {
         if (action.kind != Kind.UPDATE && action.update != null) {
             throw new ValidationException("UpdateExpression can only be specified in an update");
         }
-        if (action.kind != Kind.UPDATE
-                && action.returnValues != ReturnValues.NONE
-                && action.returnValues != ReturnValues.ALL_OLD) {
+        checkReturnValues(action.kind == Kind.UPDATE, action.returnValues);
+    }
+
+    public static void checkReturnValues(boolean isUpdate, ReturnValues returnValues) {
+        if (!isUpdate && returnValues != ReturnValues.NONE && returnValues != ReturnValues.ALL_OLD) {
             throw new ValidationException("ReturnValues can only be ALL_OLD or NONE");
         }
     }

@@ -52,9 +52,6 @@ final class KeyCondition {
         if (path.steps().size() > 1) {
             throw new ValidationException("KeyConditionExpressions cannot have conditions on nested attributes");
         }
-        if (findTerm(path.getAttributeName()) != null) {
-            throw new ValidationException("KeyConditionExpressions must only contain one condition per key");
-        }
 
         terms.add(new Term(path.getAttributeName(), call.opcode(), firstValueIndex, lastValueIndex));
     }
@@ -70,9 +67,15 @@ final class KeyCondition {
     }
 
     KeyRange createRange(KeySpace space, Value[] values) {
-        if (terms.size() > 2
-                && space.getPartitionKeys().size() + space.getSortKeys().size() <= 2) {
-            throw new ValidationException("Conditions can be of length 1 or 2 only");
+        if (terms.stream().map(Term::name).distinct().count() < terms.size()) {
+            throw ExpressionKind.KEY_CONDITION.createError(
+                    "KeyConditionExpressions must only contain one condition per key");
+        }
+        int keyCount = space.getPartitionKeys().size() + space.getSortKeys().size();
+        if (terms.size() > Math.max(2, keyCount)) {
+            throw new ValidationException(
+                    "The number of query conditions (%d) exceeds the number of key attributes defined in the schema (%d)"
+                            .formatted(terms.size(), keyCount));
         }
         List<Value> equalValues = new ArrayList<>();
         for (KeySchema.Attribute key : space.getPartitionKeys()) {

@@ -97,7 +97,7 @@ final class Lexer {
             return start;
         }
         char first = text.charAt(start);
-        if (first == '#' || first == ':' || isWordCharacter(first)) {
+        if (first == '#' || first == ':' || (isWordCharacter(first) && first != '_')) {
             int end = start + 1;
             while (end < text.length() && isWordCharacter(text.charAt(end))) {
                 end++;

@@ -55,8 +55,7 @@ final class Parser {
     Parser(ExpressionKind kind, String text, Placeholders placeholders, Dialect dialect) {
         int byteCount = text.length() > MAX_EXPRESSION_BYTES ? text.length() : text.getBytes(UTF_8).length;
         if (byteCount > MAX_EXPRESSION_BYTES && dialect != Dialect.TRANSLATED) {
-            throw kind.createError(
-                    "Expression size has exceeded the maximum allowed size; expression size: " + byteCount);
+            throw kind.createError("Expression size has exceeded the maximum allowed size;");
         }
         this.dialect = dialect;
         this.kind = kind;
@@ -88,6 +87,8 @@ final class Parser {
     PathTree parseUpdate() {
         PathTree tree = new PathTree();
         Set<Opcode> seenClauses = EnumSet.noneOf(Opcode.class);
+        int nameBytes = 0;
+        List<Integer> valueIndexes = new ArrayList<>();
         while (!lexer.isAtEnd()) {
             Opcode clause = findOpcode(UPDATE_CLAUSES);
             if (clause == null) {
@@ -99,8 +100,16 @@ final class Parser {
             lexer.advanceToken();
             do {
                 Path path = parsePath();
-                tree.addPath(kind, path, validator.createCall(clause, parseActionArguments(clause)));
+                Call action = validator.createCall(clause, parseActionArguments(clause));
+                tree.addPath(kind, path, action);
+                if (clause == Opcode.SET || clause == ADD) {
+                    nameBytes += path.sumNameBytes();
+                    action.listValueIndexes().forEach(valueIndexes::add);
+                }
             } while (lexer.acceptToken(","));
+        }
+        if (dialect != Dialect.LENIENT) {
+            placeholders.addCheck(new ValueCheck.UpdateSize(nameBytes, List.copyOf(valueIndexes)));
         }
         return tree;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wold.item.Items;
 import wold.item.ValidationException;
@@ -18,6 +19,7 @@ import wold.item.ValueType;
 final class Placeholders {
     static final String NAMES_PARAMETER = "ExpressionAttributeNames";
     static final String VALUES_PARAMETER = "ExpressionAttributeValues";
+    private static final Pattern PLACEHOLDER = Pattern.compile("[#:]\\w+");
     private static final int MAX_PLACEHOLDER_BYTES = 255;
     private static final int MAX_NAME_BYTES = 65_535;
     private static final int MAX_LISTED_PLACEHOLDERS = 20;
@@ -38,6 +40,7 @@ final class Placeholders {
             return;
         }
         for (Value key = names.getFirstChild(); key != null; key = names.getNextChild(key.getMemberValue())) {
+            checkSyntax(NAMES_PARAMETER, '#', key.getString());
             Value name = key.getMemberValue();
             int nameLength = name.getPayloadLength();
             if (name.getType() != ValueType.S || nameLength == 0 || nameLength > MAX_NAME_BYTES) {
@@ -100,15 +103,18 @@ final class Placeholders {
 
     static ValidationException createUnusedError(String parameterName, char prefix, Collection<String> unused) {
         List<String> listed = unused.stream().limit(MAX_LISTED_PLACEHOLDERS).toList();
-        for (String placeholder : listed) {
-            checkLength(parameterName, placeholder);
-            if (!placeholder.matches(prefix + "\\w+")) {
-                return new ValidationException(
-                        parameterName + " contains invalid key: Syntax error; key: \"" + placeholder + "\"");
-            }
-        }
+        listed.forEach(placeholder -> checkSyntax(parameterName, prefix, placeholder));
         return new ValidationException("Value provided in " + parameterName + " unused in expressions: keys: {"
                 + String.join(", ", listed) + "}");
+    }
+
+    private static void checkSyntax(String parameterName, char prefix, String placeholder) {
+        checkLength(parameterName, placeholder);
+        if (placeholder.indexOf(prefix) != 0
+                || !PLACEHOLDER.matcher(placeholder).matches()) {
+            throw new ValidationException(
+                    parameterName + " contains invalid key: Syntax error; key: \"" + placeholder + "\"");
+        }
     }
 
     private static void checkLength(String parameterName, String placeholder) {

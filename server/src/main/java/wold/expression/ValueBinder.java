@@ -2,6 +2,7 @@ package wold.expression;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class ValueBinder {
 
     /** Returns false if only the types of the values decide whether they are valid. */
     boolean checksValueContent() {
-        return !Arrays.stream(checks).allMatch(ValueCheck.OperandType.class::isInstance);
+        return Arrays.stream(checks).anyMatch(ValueCheck::checksContent);
     }
 
     /** Returns the values by value index. */
@@ -64,10 +65,21 @@ final class ValueBinder {
         for (Value key = map.getFirstChild(); key != null; key = map.getNextChild(key.getMemberValue())) {
             unused.add(key.getString());
         }
-        for (Slot slot : sortedSlots) {
-            if (!unused.remove(slot.placeholder().getString())) {
+        // The errors come in the order of the text, which is that of the value indexes.
+        Value[] values = new Value[sortedSlots.length];
+        for (Slot slot : Arrays.stream(sortedSlots)
+                .sorted(Comparator.comparingInt(Slot::valueIndex))
+                .toList()) {
+            Value value = map.findMember(slot.placeholder());
+            if (value == null) {
+                Arrays.stream(checks)
+                        .filter(check ->
+                                check instanceof ValueCheck.OperandType type && type.valueIndex() < slot.valueIndex())
+                        .forEach(check -> check.checkValues(values));
                 return createUndefinedError(slot);
             }
+            values[slot.valueIndex()] = value;
+            unused.remove(slot.placeholder().getString());
         }
         return Placeholders.createUnusedError(Placeholders.VALUES_PARAMETER, ':', unused);
     }

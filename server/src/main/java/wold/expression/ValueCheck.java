@@ -1,14 +1,22 @@
 package wold.expression;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import wold.item.Items;
+import wold.item.ValidationException;
 import wold.item.Value;
 import wold.item.ValueType;
 
 /** A requirement that an expression puts on the values bound to it, checked for each request. */
 sealed interface ValueCheck {
     void checkValues(Value[] values);
+
+    /** Returns whether values of valid types can fail although they have at most {@link ExpressionCompiler#MAX_SMALL_VALUE_BYTES} together. */
+    default boolean checksContent() {
+        return true;
+    }
 
     static String formatTypeError(Opcode opcode, String type) {
         return "Incorrect operand type for operator or function; operator or function: " + opcode.getSymbol()
@@ -21,8 +29,52 @@ sealed interface ValueCheck {
         public void checkValues(Value[] values) {
             ValueType type = values[valueIndex].getType();
             if (!allowedTypes.contains(type)) {
-                throw kind.createError(formatTypeError(opcode, type.name()));
+                throw kind.createError(
+                        opcode == Opcode.ADD || opcode == Opcode.DELETE
+                                ? "Incorrect operand type for operator or function; operator: %1$s, operand type: %2$s, typeSet: ALLOWED_FOR_%1$s_OPERAND"
+                                        .formatted(opcode, formatLongName(type))
+                                : formatTypeError(opcode, type.name()));
             }
+        }
+
+        @Override
+        public boolean checksContent() {
+            return false;
+        }
+
+        private static String formatLongName(ValueType type) {
+            return switch (type) {
+                case S -> "STRING";
+                case N -> "NUMBER";
+                case B -> "Binary";
+
+                case L -> "LIST";
+                case M -> "MAP";
+                case BOOL, NULL, SS, NS, BS -> type.name();
+            };
+        }
+    }
+
+    /** The names in the targets of SET and ADD, and their values at each use, may together have the size of an item. */
+    record UpdateSize(int nameBytes, List<Integer> valueIndexes) implements ValueCheck {
+        @Override
+        public void checkValues(Value[] values) {
+            long byteCount = nameBytes;
+            for (int valueIndex : valueIndexes) {
+                byteCount += Items.getValueSize(values[valueIndex].getArray(), values[valueIndex].getOffset());
+            }
+            if (byteCount > Items.MAX_ITEM_BYTES) {
+                throw new ValidationException("Item size to update has exceeded the maximum allowed size");
+            }
+        }
+
+        @Override
+        public boolean checksContent() {
+            int maxUseCount = valueIndexes.stream()
+                    .mapToInt(index -> Collections.frequency(valueIndexes, index))
+                    .max()
+                    .orElse(0);
+            return nameBytes + maxUseCount * ExpressionCompiler.MAX_SMALL_VALUE_BYTES > Items.MAX_ITEM_BYTES;
         }
     }
 

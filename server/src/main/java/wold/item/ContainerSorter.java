@@ -1,17 +1,25 @@
 package wold.item;
 
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Puts the members of a map, or the elements of a set, in canonical order. */
 final class ContainerSorter {
+
+    private static final int MAX_LISTED_ELEMENTS = 20;
+    private static final int MAX_LISTED_BYTES = 512;
 
     private ContainerSorter() {}
 
     /** Returns whether the payload from {@code start} to {@code end} is strictly ascending. Rejects an empty set. */
     static boolean isSorted(ValueType type, byte[] array, int start, int end) {
         if (start == end && type.isSet()) {
-            throw ValidationException.createForParameter(
-                    type == ValueType.BS
-                            ? "Binary sets should not be empty"
-                            : "An " + (type == ValueType.SS ? "string" : "number") + " set  may not be empty");
+            throw new EmptySetException(type);
         }
         for (int offset = start, previous = -1; offset < end; offset = Encoding.getEntryEnd(type, array, offset)) {
             if (previous >= 0 && Encoding.comparePayloads(array, previous, array, offset) >= 0) {
@@ -35,11 +43,40 @@ final class ContainerSorter {
             offset = Encoding.getEntryEnd(type, array, offset);
         }
         int position = start;
-        for (int offset : sortOffsets(type, array, offsets)) {
+        int[] sortedOffsets;
+        try {
+            sortedOffsets = sortOffsets(type, array, offsets);
+        } catch (ValidationException e) {
+            throw type == ValueType.M
+                            || type == ValueType.NS
+                            || entryCount > MAX_LISTED_ELEMENTS
+                            || end - start > MAX_LISTED_BYTES
+                    ? e
+                    : listDuplicates(type, array, end, end + (end - start));
+        }
+        for (int offset : sortedOffsets) {
             int entryLength = Encoding.getEntryEnd(type, array, offset) - offset;
             System.arraycopy(array, offset, array, position, entryLength);
             position += entryLength;
         }
+    }
+
+    /** Like DynamoDB, it lists the elements before the first duplicate in order, and the others as they were sent. */
+    private static ValidationException listDuplicates(ValueType type, byte[] array, int start, int end) {
+        SortedSet<Value> distinct = new TreeSet<>(Value::comparePayload);
+        List<Value> remaining = new ArrayList<>();
+        for (int offset = start; offset < end; offset = Encoding.getEntryEnd(type, array, offset)) {
+            Value element = Value.wrap(array, offset);
+            if (!remaining.isEmpty() || !distinct.add(element)) {
+                remaining.add(element);
+            }
+        }
+        Stream<Value> elements = Stream.concat(distinct.stream(), remaining.stream());
+        String list = type == ValueType.SS
+                ? elements.map(Value::getString).collect(Collectors.joining("\", \"", "[\"", "\"]"))
+                : elements.map(element -> Base64.getEncoder().encodeToString(element.getBinary()))
+                        .collect(Collectors.joining("\",\"", "[\"", "\"]of type BS"));
+        return ValidationException.createForParameter("Input collection " + list + " contains duplicates.");
     }
 
     /** A sort compares every pair that ends up adjacent, so the comparison finds every duplicate. */
@@ -71,7 +108,7 @@ final class ContainerSorter {
                     type == ValueType.M
                             ? "Duplicate member name: "
                                     + Value.wrap(entries, leftOffset).getString()
-                            : "Input collection of type " + type + " contains duplicates.");
+                            : "Input collection contains duplicates.");
         }
         return order;
     }

@@ -294,9 +294,11 @@ public final class IndexSchema implements KeySpace {
 
     private void checkValue(Attribute key, Value value, int maxBytes) {
         if (value.getType() != key.type()) {
-            throw new KeySchemaException(ValidationException.INVALID_PARAMETER
-                    + "Type mismatch for Index Key %s Expected: %s Actual: %s IndexName: %s"
-                            .formatted(key.name().getString(), key.type(), value.getType(), definition.name()));
+            throw new KeySchemaException(
+                    true,
+                    ValidationException.INVALID_PARAMETER
+                            + "Type mismatch for Index Key %s Expected: %s Actual: %s IndexName: %s"
+                                    .formatted(key.name().getString(), key.type(), value.getType(), definition.name()));
         }
         if (value.getPayloadLength() == 0) {
             throw new ValidationException(

@@ -129,7 +129,7 @@ public final class ItemWriter {
 
     private ItemWriter checkName(int nameLength) {
         if (nameLength == 0 && depth == 1) {
-            throw ValidationException.createForParameter("Empty attribute name");
+            throw new ValidationException("Empty attribute name");
         }
         if (nameLength > MAX_NAME_BYTES) {
             throw ValidationException.createForParameter("Attribute name is too large, must be less than 65536 bytes");

@@ -220,7 +220,7 @@ public final class KeySchema implements KeySpace {
         }
     }
 
-    static KeySchemaException createMismatchError() {
+    public static KeySchemaException createMismatchError() {
         return new KeySchemaException("The provided key element does not match the schema");
     }
 }

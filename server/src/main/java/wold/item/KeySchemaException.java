@@ -4,7 +4,18 @@ package wold.item;
 public final class KeySchemaException extends ValidationException {
     private static final long serialVersionUID = 1;
 
+    private final boolean concernsIndex;
+
     KeySchemaException(String message) {
+        this(false, message);
+    }
+
+    KeySchemaException(boolean concernsIndex, String message) {
         super(message);
+        this.concernsIndex = concernsIndex;
+    }
+
+    public boolean concernsIndex() {
+        return concernsIndex;
     }
 }

@@ -81,8 +81,8 @@ class ExpressionCompilerTest {
             SET l = list_append(l, :1)    | function: list_append, operand type: N
             SET n = if_not_exists(:1, :1) | requires a document path
             SET l = list_append(l, list_append(l, l)) | used this way in an expression; function: list_append
-            ADD l :list                   | function: ADD, operand type: L
-            DELETE n :1                   | function: DELETE, operand type: N
+            ADD l :list                   | operator: ADD, operand type: LIST
+            DELETE n :1                   | operator: DELETE, operand type: NUMBER
             """)
     void rejectsInvalidUpdate(String update, String message) {
         assertRejected(createUpdate(update), message);
@@ -118,7 +118,7 @@ class ExpressionCompilerTest {
         assertRejected(createCheck("NOT ".repeat(1000)), "operator count: 301");
         assertRejected(createCheck("size(".repeat(800)), "operator count: 301");
         assertRejected(createCheck("(".repeat(4096)), "too many nested parentheses");
-        assertRejected(createCheck("n = :1" + " ".repeat(4091)), "expression size: 4097");
+        assertRejected(createCheck("n = :1" + " ".repeat(4091)), "Expression size has exceeded");
         assertRejected(createCheck("n IN (" + ":1,".repeat(100) + ":5)"), "number of operands: 101");
         assertRejected(createCheck("a.".repeat(32) + "a = :1"), "nesting levels: 33");
         assertRejected(createCheck("n = :" + "v".repeat(255)), "too long");

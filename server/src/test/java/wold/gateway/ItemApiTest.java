@@ -45,7 +45,7 @@ class ItemApiTest {
             PutItem | {'TableName':'accounts','Item':$K,'ReturnValues':'ALL_NEW'} | ValidationException | ReturnValues
             PutItem | {'TableName':'accounts'} | ValidationException | Value null at 'item'
             PutItem | {'TableName':'a','Item':$K} | ValidationException | greater than or equal to 3
-            PutItem | {'TableName':'absent','Item':$K} | ResourceNotFoundException | absent
+            PutItem | {'TableName':'absent','Item':$K} | ResourceNotFoundException | Requested resource not found
             PutItem | {'TableName':'accounts','Item':{'a':{'N':1}}} | SerializationException | expected a string
             PutItem | {'TableName':'accounts','Item':{'a':{'B':'AA'}}} | SerializationException | padding
             PutItem | {'TableName':'accounts','Item':{'a':{}}} | ValidationException | is empty
@@ -56,12 +56,12 @@ class ItemApiTest {
             GetItem | {'TableName':'events','Key':$K} | ValidationException | does not match the schema
             Query | {'TableName':'events'} | ValidationException | KeyConditionExpression
             Query | {'TableName':'events','IndexName':'x'} | ValidationException | indexName
-            Scan | {'TableName':'events','Limit':0} | ValidationException | at 'limit'
+            Scan | {'TableName':'events','Limit':0} | ValidationException | at 'Limit'
             Scan | {'TableName':'events','Segment':1} | ValidationException | TotalSegments
             Scan | {'TableName':'events','Segment':2,'TotalSegments':2} | ValidationException | less than
             Scan | {'TableName':'events','Select':'SPECIFIC_ATTRIBUTES'} | ValidationException | ProjectionExpression
             BatchGetItem | {'RequestItems':{'accounts':{'Keys':[$K,$K]}}} | ValidationException | duplicates
-            BatchWriteItem | {'RequestItems':{}} | ValidationException | requestItems parameter is required
+            BatchWriteItem | {'RequestItems':{}} | ValidationException | at 'RequestItems'
             BatchWriteItem | {'RequestItems':{'accounts':[{'PutRequest':{'Item':$K}},{'DeleteRequest':{'Key':$K}}]}} | ValidationException | duplicates
             TransactWriteItems | {'TransactItems':[]} | ValidationException | greater than or equal to 1
             TransactWriteItems | {'TransactItems':[{'Put':{},'Delete':{}}]} | ValidationException | only contain one

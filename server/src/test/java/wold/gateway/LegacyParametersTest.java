@@ -189,7 +189,7 @@ class LegacyParametersTest {
             UpdateItem | 'Expected':{'n':{'Exists':true,'ComparisonOperator':'NULL'}} | Exists and ComparisonOperator cannot
             UpdateItem | 'Expected':{'n':{'AttributeValueList':[]}} | only be used with a ComparisonOperator
             UpdateItem | 'Expected':{'n':{'AttributeValueList':[],'Value':{'N':'1'}}} | Value and AttributeValueList cannot
-            UpdateItem | 'Expected':{'n':{'ComparisonOperator':'EQ'}} | argument(s) for the EQ
+            UpdateItem | 'Expected':{'n':{'ComparisonOperator':'EQ'}} | must be used with ComparisonOperator: EQ
             UpdateItem | 'Expected':{'N':{'ComparisonOperator':'eq'}} | Value 'eq' at 'expected.N.member.comparisonOperator'
             UpdateItem | 'Expected':{'n':{'ComparisonOperator':'LT','Value':{'L':[]}}} | LT is not valid for L
             UpdateItem | 'Expected':{'n':{'ComparisonOperator':'IN','AttributeValueList':[{'N':'1'},{'S':'1'}]}} | same type

@@ -45,4 +45,44 @@ class TableArnTest {
                         .getErrorType())
                 .isEmpty();
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            PutItem | {'TableName':$T,'Item':$K$C
+            GetItem | {'TableName':$T,'Key':$K$C
+            Scan | {'TableName':$T$C
+            BatchGetItem | {'RequestItems':{$T:{'Keys':[$K]}}$C
+            BatchWriteItem | {'RequestItems':{$T:[{'PutRequest':{'Item':$K}}]}$C
+            TransactGetItems | {'TransactItems':[{'Get':{'TableName':$T,'Key':$K}}]$C
+            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':$T,'Item':$K}}]$C
+            """)
+    void namesTheTableOfConsumedCapacityAsTheRequestDoes(String operation, String template) {
+        String body = template.replace("$K", "{'member_id':{'S':'m'}}")
+                .replace("$T", "'%s'")
+                .replace("$C", ",'ReturnConsumedCapacity':'TOTAL'}");
+        var fixture = new GatewayFixture(new InMemoryDatabase(), ACCOUNT_ID);
+        // The repeats make the loop learn both patterns.
+        for (int repeat = 0; repeat < 300; repeat++) {
+            String name = repeat % 2 == 0 ? LOCAL_ARN : "accounts";
+            assertThat(fixture.call(operation, body.formatted(name)).getJson().findValuesAsString("TableName"))
+                    .containsExactly(name);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "arn:aws:, arn:other:, Invalid AWS partition",
+        ":dynamodb:, :s3:, Invalid vendor code",
+        ":123456789012:, :1:, Invalid subscriber ID",
+        ":table/, :stream/, Invalid resource type",
+        "/accounts, /accounts/index/a, Valid ARN format",
+        "/accounts, /a, Table name of ARN must have length"
+    })
+    void namesTheInvalidSegment(String validText, String invalidText, String expectedError) {
+        String body = "{'TableName':'" + LOCAL_ARN.replace(validText, invalidText) + "'}";
+        var fixture = new GatewayFixture(new InMemoryDatabase(), ACCOUNT_ID);
+
+        assertThat(fixture.call("Scan", body).getText()).contains(expectedError);
+        assertThat(fixture.call("DescribeTable", body).getText()).contains(expectedError);
+    }
 }

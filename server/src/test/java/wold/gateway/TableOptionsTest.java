@@ -31,7 +31,7 @@ class TableOptionsTest {
                 .collect(Collectors.joining(",")));
 
         assertThat(addTags("{'Key':'0','Value':'new'},{'Key':'50','Value':'new'}"))
-                .contains("at most 50");
+                .contains("exceed the current limit");
         assertThat(listTags().findValuesAsString("Value")).hasSize(50).containsOnly("old");
         assertThat(addTags("{'Key':'0','Value':'new'}")).isEqualTo("{}");
     }
@@ -43,7 +43,8 @@ class TableOptionsTest {
             TagResource | $A,'Tags':[{'Key':'$Lx','Value':''}] | less than or equal to 128
             TagResource | $A,'Tags':[{'Key':'$L','Value':'$L$Lx'}] | less than or equal to 256
             TagResource | $A,'Tags':[{'Key':'a<','Value':''}] | regular expression
-            TagResource | $A,'Tags':[{'Key':'aws:a','Value':''}] | reserved prefix
+            TagResource | $A,'Tags':[{'Key':'aws:a','Value':''}] | cannot be prefixed
+            TagResource | $A,'Tags':[{'Key':'a','Value':''},{'Key':'a','Value':'b'}] | Duplicate Tag Key found a
             TagResource | $A,'Tags':[{'Key':'a'}] | must not be null
             UntagResource | $A | must not be null
             ListTagsOfResource | 'ResourceArn':'accounts' | Invalid TableArn

@@ -2,7 +2,6 @@ package wold.gateway.api;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import wold.item.ValidationException;
 
 /**
  * The region and the account to which a cluster's tables belong.
@@ -17,19 +16,11 @@ public record ArnScope(String region, @Nullable String accountId) {
                 .formatted(region, Objects.requireNonNullElse(accountId, DEFAULT_ACCOUNT_ID), tableName);
     }
 
-    /** Throws DynamoDB's error if {@code arn}, which has {@code arnRegion} and {@code arnAccountId}, is outside this scope. */
-    void checkArn(String arn, String arnRegion, String arnAccountId) {
-        if (accountId == null) {
-            return;
-        }
-        if (!arnRegion.equals(region)) {
-            throw new ValidationException(
-                    "This cluster's region is " + region + ". Invalid AWS region in '" + arn + "'");
-        }
-        if (!arnAccountId.equals(accountId)) {
-            throw new ApiException(
-                    ApiError.ACCESS_DENIED,
-                    "The ARN '" + arn + "' names another account than this cluster's account_id " + accountId);
-        }
+    /** Returns the account of {@code nameOrArn} if that is another one, and otherwise null. */
+    @Nullable
+    String findOtherAccountId(String nameOrArn) {
+        String arnAccountId =
+                accountId == null || !TableNames.isArn(nameOrArn) ? null : TableNames.findAccountId(nameOrArn);
+        return Objects.equals(arnAccountId, accountId) ? null : arnAccountId;
     }
 }

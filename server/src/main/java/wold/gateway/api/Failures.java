@@ -57,7 +57,7 @@ public final class Failures {
     private static final Response MAYBE_REVERTED = ApiError.INTERNAL.toResponse(
             "The write of this token or invocation id was applied, but a table has since been restored from a backup that may lack it. It is not applied again; read the items");
     private static final Response MISMATCH = ApiError.PARAMETER_MISMATCH.toResponse(
-            "The request uses the same client token or invocation id as a previous, but non-identical request");
+            "Specified idempotent token was used with different request parameters within the idempotency window");
 
     private Failures() {}
 

@@ -1,27 +1,23 @@
 package wold.gateway.api;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
 import wold.gateway.api.parameter.Parameters;
-import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
 import wold.gateway.log.AccessRecord;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
+import wold.item.ValidationException;
 import wold.metadata.DeletedTables;
 
 /** Resolves table names and ARNs to key schemas through the catalog's cache. */
 public final class Tables {
-    private static final Pattern ARN_PREFIX = Pattern.compile("arn:[^:]*:dynamodb:([^:]*):([^:]*):table/");
-    private static final Pattern NAME = Pattern.compile("[a-zA-Z0-9_.-]+");
-    private static final int MIN_NAME_CHARS = 3;
-    private static final int MAX_NAME_CHARS = 255;
+
     private static final int MAX_CACHE_ENTRIES = 4096;
 
     private final Catalog catalog;
@@ -29,6 +25,7 @@ public final class Tables {
     private final Map<String, KeySchema> schemas = new HashMap<>();
 
     private int useCount;
+    private boolean hasSeveralTables;
     private @Nullable Call call;
 
     Tables(Catalog catalog, ArnScope scope) {
@@ -39,6 +36,7 @@ public final class Tables {
     /** Sets the call that is being prepared. Only then can a table be resolved, so that none escapes its key's limit and its log line. */
     void setCall(@Nullable Call newCall) {
         call = newCall;
+        hasSeveralTables = false;
     }
 
     private void authorizeTable(String name, @Nullable TableDefinition table) {
@@ -84,7 +82,10 @@ public final class Tables {
             table = catalog.getTable(resolveName(nameOrArn));
         }
         if (table == null) {
-            throw createNotFoundError(parseName(nameOrArn));
+            throw new ApiException(
+                    ApiError.RESOURCE_NOT_FOUND,
+                    "Requested resource not found"
+                            + (hasSeveralTables ? ": Table: " + resolveName(nameOrArn) + " not found" : ""));
         }
         authorizeTable(table.name(), table);
         if (!table.isActive()) {
@@ -122,46 +123,38 @@ public final class Tables {
 
     /** Checks the syntax, and the region and account of an ARN, but not the key's tables. */
     public String parseNameInScope(@Nullable String nameOrArn) {
-        String name = parseName(nameOrArn);
-        Matcher prefix = ARN_PREFIX.matcher(Objects.requireNonNull(nameOrArn));
-        if (prefix.lookingAt()) {
-            scope.checkArn(nameOrArn, prefix.group(1), prefix.group(2));
-        }
-        return name;
-    }
-
-    /** Checks only the syntax. A request that acts on the table needs {@link #resolveName}. */
-    public static String parseName(@Nullable String nameOrArn) {
-        String name = Parameters.require(nameOrArn, "TableName");
-        Matcher prefix = ARN_PREFIX.matcher(name);
-        if (prefix.lookingAt()) {
-            name = name.substring(prefix.end());
-        }
-        if (name.length() < MIN_NAME_CHARS || name.length() > MAX_NAME_CHARS) {
-            // DynamoDB first checks a name against the minimum length of an ARN, which is 1.
-            int minimum = name.isEmpty() ? 1 : MIN_NAME_CHARS;
+        String text = Parameters.require(nameOrArn, "TableName");
+        List<String> violations = listViolations(text, false);
+        if (!violations.isEmpty()) {
             throw Violations.createError(
-                    "TableName", name, Violations.formatLengthConstraint(name.length(), minimum, MAX_NAME_CHARS));
+                    "TableName",
+                    text,
+                    violations.stream()
+                            .map(clause -> clause.startsWith("Invalid") ? clause + " in '" + text + "'" : clause)
+                            .toList());
         }
-        if (!NAME.matcher(name).matches()) {
-            throw Violations.createError("TableName", name, "satisfy regular expression pattern: " + NAME);
+        if (scope.findOtherAccountId(text) != null) {
+            throw new ApiException(
+                    ApiError.ACCESS_DENIED,
+                    "The ARN '" + text + "' names another account than this cluster's account_id " + scope.accountId());
         }
-        return name;
+        return TableNames.extractName(text);
     }
 
-    /** Records a violation unless the current string has the syntax of a table's name. */
-    public static String readIndexName(JsonReader json) {
-        int offset = json.findNextToken();
-        String name = json.readSymbol();
-        if (!NAME.matcher(name).matches()) {
-            json.addViolation(offset, name, "satisfy regular expression pattern: " + NAME);
+    /** See {@link TableNames#listViolations}. */
+    public List<String> listViolations(String nameOrArn, boolean countsCodePoints) {
+        return catalog.getTable(nameOrArn) == null
+                ? TableNames.listViolations(nameOrArn, scope, countsCodePoints)
+                : List.of();
+    }
+
+    /** Takes all tables of a batch or transaction before they are resolved. If there are several, an error names the missing one. */
+    public void checkTablesTogether(Stream<@Nullable String> namesOrArns) {
+        List<String> names = namesOrArns.filter(Objects::nonNull).distinct().toList();
+        hasSeveralTables = names.size() > 1;
+        if (names.stream().map(scope::findOtherAccountId).distinct().count() > 1) {
+            throw new ValidationException("Invalid request! All tables in the request must be from a single account.");
         }
-        int charCount = name.codePointCount(0, name.length());
-        if (charCount < MIN_NAME_CHARS || charCount > MAX_NAME_CHARS) {
-            json.addViolation(
-                    offset, name, Violations.formatLengthConstraint(charCount, MIN_NAME_CHARS, MAX_NAME_CHARS));
-        }
-        return name;
     }
 
     public String getRegion() {
@@ -170,11 +163,6 @@ public final class Tables {
 
     public String formatArn(String name) {
         return scope.formatTableArn(name);
-    }
-
-    static ApiException createNotFoundError(String name) {
-        return new ApiException(
-                ApiError.RESOURCE_NOT_FOUND, "Requested resource not found: Table: " + name + " not found");
     }
 
     public static String describeInactiveTable(TableDefinition table) {

@@ -1,11 +1,13 @@
 package wold.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static wold.expression.ExpressionCompiler.MAX_SUBSTITUTION_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.item.ItemWriter;
 import wold.item.Items;
@@ -92,14 +94,45 @@ public final class JsonReader {
 
     /** Returns the error of {@link #requireValidMembers}, which then no longer throws it. */
     public ValidationException takeViolations() {
-        return violations.takeError(scanner.getInput());
+        return takeViolations(List.of());
     }
 
-    /** Records that {@code value}, which starts at {@code offset}, violates "Member must {@code constraint}". */
-    public void addViolation(int offset, String value, String constraint) {
-        if (!violations.addViolation(offset, value, constraint)) {
+    /** {@code memberOrder} has the names of members as messages spell them. Other members come first, in the order of the body. */
+    public ValidationException takeViolations(List<String> memberOrder) {
+        return violations.takeError(scanner.getInput(), memberOrder);
+    }
+
+    /** Records that {@code value}, which starts at {@code offset}, violates "Member must {@code constraint}". If it is null, the message omits it. */
+    public void addViolation(int offset, @Nullable String value, String constraint) {
+        addViolation(offset, null, value, Violations.MEMBER_PREFIX + constraint);
+    }
+
+    /** Like the other overload, with a whole clause. If {@code path} is null, it is that of {@code offset}. */
+    public void addViolation(int offset, @Nullable String path, @Nullable String value, String clause) {
+        if (!violations.addViolation(offset, path, value, clause)) {
             throw takeViolations();
         }
+    }
+
+    public void addMissingMember(String path) {
+        addViolation(getPosition(), path, null, Violations.MEMBER_PREFIX + "not be null");
+    }
+
+    /** Returns as much of the text from {@code offset} to the position as a message can quote. */
+    public String quoteText(int offset) {
+        return new String(
+                scanner.getInput(), offset, Math.min(getPosition() - offset, 4 * Violations.MAX_QUOTED_CHARS), UTF_8);
+    }
+
+    /** Moves past the value that starts at {@code offset}, without validating it. Returns the depth of its objects and arrays. */
+    public int skipValue(int offset) {
+        scanner.setPosition(offset);
+        atContainerStart = false;
+        return scanner.skipValue();
+    }
+
+    public void discardViolations() {
+        violations.clearViolations();
     }
 
     /** Lets go of the body. */
@@ -177,10 +210,17 @@ public final class JsonReader {
     }
 
     public int readInt(int minimum, int maximum) {
+        return readInt(minimum, maximum, true);
+    }
+
+    public int readInt(int minimum, int maximum, boolean quotesValue) {
         int offset = findNextToken();
         long value = scanner.readInteger();
         if (value < minimum || value > maximum) {
-            addViolation(offset, Long.toString(value), "have value " + Violations.formatBound(value, minimum, maximum));
+            addViolation(
+                    offset,
+                    quotesValue ? Long.toString(value) : null,
+                    "have value " + Violations.formatBound(value, minimum, maximum));
         }
         return Math.clamp(value, minimum, maximum);
     }

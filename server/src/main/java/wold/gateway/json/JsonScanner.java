@@ -117,6 +117,26 @@ final class JsonScanner {
         return (int) (hash >>> 40);
     }
 
+    /** Moves to the comma or bracket that follows the current value, and returns the depth of its objects and arrays. */
+    int skipValue() {
+        int maxDepth = 0;
+        boolean isInString = false;
+        for (int depth = 0; position < limit; position++) {
+            byte next = input[position];
+            if (isInString) {
+                isInString = next != '"';
+                position += next == '\\' ? 1 : 0;
+            } else if (next == '"') {
+                isInString = true;
+            } else if (next == '{' || next == '[') {
+                maxDepth = Math.max(maxDepth, ++depth);
+            } else if (next == ',' ? depth == 0 : (next == '}' || next == ']') && depth-- == 0) {
+                return maxDepth;
+            }
+        }
+        throw createError("the body ends within a value");
+    }
+
     void skipToEnd() {
         position = limit;
     }

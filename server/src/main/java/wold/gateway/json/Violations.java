@@ -13,8 +13,11 @@ import wold.item.ValidationException;
 
 /** The members of one request that violate a length, range or enum constraint. DynamoDB reports them together. */
 public final class Violations {
+    public static final String MEMBER_PREFIX = "Member must ";
+
     private static final int MAX_VIOLATION_COUNT = 10;
-    private static final int MAX_QUOTED_CHARS = 512;
+    static final int MAX_QUOTED_CHARS = 512;
+    private static final String FAILED = "' failed to satisfy constraint: ";
 
     /** The members whose own member names are table or attribute names. */
     private static final Set<String> MAP_NAMES =
@@ -22,13 +25,22 @@ public final class Violations {
 
     private final List<Violation> violations = new ArrayList<>();
 
-    private record Violation(int offset, String value, String constraint) {}
+    /** If {@code path} is null, it is that of the token at {@code offset}. */
+    private record Violation(
+            int offset, @Nullable String path, @Nullable String value, String constraint) {}
 
     Violations() {}
 
     /** Returns the error for one member. {@code constraint} completes "Member must". */
     public static ValidationException createError(String memberName, @Nullable String value, String constraint) {
-        return joinMessages(List.of(formatViolation(decapitalizeName(memberName), value, constraint)));
+        return createError(memberName, value, List.of(MEMBER_PREFIX + constraint));
+    }
+
+    /** Each of {@code constraints} is a whole clause. */
+    public static ValidationException createError(String memberName, @Nullable String value, List<String> constraints) {
+        return new ConstraintException(constraints.stream()
+                .map(constraint -> formatViolation(decapitalizeName(memberName), value, constraint))
+                .toList());
     }
 
     /** Returns the constraint that {@code length} violates. */
@@ -40,9 +52,10 @@ public final class Violations {
         return value < minimum ? "greater than or equal to " + minimum : "less than or equal to " + maximum;
     }
 
-    /** Records the value that starts at {@code offset} of the body. Returns false if no more violations fit. */
-    boolean addViolation(int offset, String value, String constraint) {
-        violations.add(new Violation(offset, value, constraint));
+    /** Returns false if no more violations fit. */
+    boolean addViolation(int offset, @Nullable String memberName, @Nullable String value, String constraint) {
+        violations.add(
+                new Violation(offset, memberName == null ? null : decapitalizeName(memberName), value, constraint));
         return violations.size() < MAX_VIOLATION_COUNT;
     }
 
@@ -55,34 +68,51 @@ public final class Violations {
     }
 
     /** Returns the error and clears the violations. A second parser finds the paths, so valid requests track none. */
-    ValidationException takeError(byte[] body) {
-        List<String> messages = new ArrayList<>();
+    ValidationException takeError(byte[] body, List<String> memberOrder) {
+        List<Violation> located = new ArrayList<>();
         violations.sort(Comparator.comparingInt(Violation::offset));
         try (JsonParser parser = Json.FACTORY.createParser(ObjectReadContext.empty(), body)) {
-            for (Violation violation : violations) {
-                messages.add(formatViolation(
-                        findPath(parser, violation.offset()), violation.value(), violation.constraint()));
-            }
-        } catch (JacksonException _) {
-            // That parser has a lower limit on the length of names.
-            for (Violation violation : violations.subList(messages.size(), violations.size())) {
-                messages.add(formatViolation("byte " + violation.offset(), violation.value(), violation.constraint()));
-            }
+            violations.forEach(violation -> located.add(locateViolation(parser, violation)));
         }
         violations.clear();
-        return joinMessages(messages);
+        located.sort(Comparator.comparingInt(violation -> memberOrder.indexOf(violation.path())));
+        return new ConstraintException(
+                located.stream().map(Violation::constraint).toList());
     }
 
-    private static String findPath(JsonParser parser, int offset) {
+    /** Returns a violation that has a path, and its whole message as the constraint. */
+    private static Violation locateViolation(JsonParser parser, Violation violation) {
+        String path = violation.path();
+        boolean omitsValue = path == null && violation.value() == null;
+        if (path == null) {
+            try {
+                path = findPath(parser, violation.offset(), omitsValue);
+            } catch (JacksonException _) {
+                // That parser has lower limits on the length of names and on nesting.
+                path = "byte " + violation.offset();
+            }
+        }
+        return new Violation(
+                violation.offset(),
+                path,
+                violation.value(),
+                omitsValue
+                        ? "Value at '" + path + FAILED + violation.constraint()
+                        : formatViolation(path, violation.value(), violation.constraint()));
+    }
+
+    private static String findPath(JsonParser parser, int offset, boolean keepsCase) {
         boolean hasToken = true;
         while (hasToken && parser.currentTokenLocation().getByteOffset() < offset) {
             hasToken = parser.nextToken() != null;
         }
         TokenStreamContext context = parser.streamReadContext();
-        return formatPath(parser.isExpectedStartArrayToken() ? context.getParent() : context);
+        return formatPath(
+                parser.currentToken() != null && parser.currentToken().isStructStart() ? context.getParent() : context,
+                keepsCase);
     }
 
-    private static String formatPath(TokenStreamContext innermost) {
+    private static String formatPath(TokenStreamContext innermost, boolean keepsCase) {
         List<String> steps = new ArrayList<>();
         for (TokenStreamContext context = innermost; !context.inRoot(); context = context.getParent()) {
             if (context.inArray()) {
@@ -90,7 +120,7 @@ public final class Violations {
             } else if (MAP_NAMES.contains(String.valueOf(context.getParent().currentName()))) {
                 steps.add(context.currentName() + ".member");
             } else {
-                steps.add(decapitalizeName(context.currentName()));
+                steps.add(keepsCase ? context.currentName() : decapitalizeName(context.currentName()));
             }
         }
         return String.join(".", steps.reversed());
@@ -108,11 +138,6 @@ public final class Violations {
                                 ? value.substring(0, value.offsetByCodePoints(MAX_QUOTED_CHARS + 1, -1)) + "..."
                                 : value)
                         + "'";
-        return "Value " + quoted + " at '" + path + "' failed to satisfy constraint: Member must " + constraint;
-    }
-
-    private static ValidationException joinMessages(List<String> messages) {
-        return new ValidationException(messages.size() + " validation error" + (messages.size() == 1 ? "" : "s")
-                + " detected: " + String.join("; ", messages));
+        return "Value " + quoted + " at '" + path + FAILED + constraint;
     }
 }

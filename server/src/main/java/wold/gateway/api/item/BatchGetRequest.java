@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import tools.jackson.core.JsonGenerator;
 import wold.expression.ReadPlan;
 import wold.gateway.api.Call;
+import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameter;
 import wold.gateway.api.parameter.Parameters;
@@ -47,32 +48,37 @@ public final class BatchGetRequest implements Runnable {
     public BatchGetRequest(Call call) {
         this.call = call;
         JsonReader json = call.getJson();
+        Tables tables = call.getContext().tables();
+        var requestItems = new RequestItems<Parameters>("BatchGetItem", Parameters.MAX_KEY_COUNT);
         for (String name; (name = json.nextMember()) != null; ) {
             if (name.equals("RequestItems")) {
-                json.beginObject();
-                for (String tableName; (tableName = json.nextMember()) != null; ) {
-                    addTable(tableName, Parameters.readObject(json, TABLE_PARAMETERS));
-                }
+                requestItems.readMember(
+                        json,
+                        tables,
+                        () -> Parameters.readAction(json, tables, TABLE_PARAMETERS),
+                        parameters -> parameters.keys == null ? 0 : parameters.keys.size());
             } else if (name.equals("ReturnConsumedCapacity")) {
                 capacityDetail = Parameters.readCapacityDetail(json);
             } else {
                 throw json.createUnsupportedError();
             }
         }
-        if (keys.isEmpty()) {
-            throw new ValidationException("The requestItems parameter is required for BatchGetItem");
+        List<Map.Entry<String, Parameters>> entries = requestItems.requireEntries(json, tables);
+        for (Map.Entry<String, Parameters> entry : entries) {
+            Parameters parameters = entry.getValue().requireValidValues();
+            Parameters.requireDistinctKeys(
+                    Parameters.require(parameters.keys, "Keys"), Function.identity(), BatchWriteRequest.DUPLICATE_KEY);
+            call.getContext().compiler().checkRead(parameters.getReadExpressions());
         }
+        requestItems.checkItemCount();
+        entries.forEach(entry -> addTable(entry.getKey(), entry.getValue()));
         Parameters.requireDistinctKeys(keys, Function.identity(), BatchWriteRequest.DUPLICATE_KEY);
     }
 
     private void addTable(String tableName, Parameters parameters) {
         List<byte[]> keyAttributes = Parameters.require(parameters.keys, "Keys");
-        if (keys.size() + keyAttributes.size() > Parameters.MAX_KEY_COUNT) {
-            throw new ValidationException(
-                    "Too many items requested for the BatchGetItem call: the limit is " + Parameters.MAX_KEY_COUNT);
-        }
-        parameters.tableName = tableName;
-        KeySchema schema = parameters.resolveReadTable(call.getContext());
+
+        KeySchema schema = call.getContext().tables().resolveTable(tableName);
         ReadPlan plan = call.getContext().compiler().compileRead(schema, parameters.getReadExpressions());
         if (readsByTable.put(tableName, new TableRead(schema, parameters, plan, keyAttributes, keys.size())) != null) {
             throw new ValidationException("RequestItems names the table " + tableName + " twice");
@@ -116,6 +122,7 @@ public final class BatchGetRequest implements Runnable {
 
     private void writeCapacity(JsonGenerator json, Result.Items found) {
         var capacity = new ConsumedCapacity(capacityDetail);
+        readsByTable.keySet().forEach(capacity::addRequestedName);
         for (TableRead read : readsByTable.values()) {
             for (int index = read.firstIndex(); index < read.getEndIndex(); index++) {
                 if (!found.unread().get(index)) {

@@ -12,6 +12,7 @@ import wold.expression.WritePrograms;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
 import wold.gateway.api.Failures;
+import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameter;
 import wold.gateway.api.parameter.Parameters;
@@ -19,8 +20,8 @@ import wold.gateway.http.Response;
 import wold.gateway.json.Json;
 import wold.gateway.json.JsonReader;
 import wold.item.KeySchema;
+import wold.item.KeySchemaException;
 import wold.item.RestorePoint;
-import wold.item.ValidationException;
 import wold.load.Refusal;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.Reason;
@@ -80,9 +81,16 @@ public final class BatchWriteRequest implements Runnable {
         this.call = call;
         hasInvocationId = call.hasInvocationId();
         JsonReader json = call.getJson();
+        Tables tables = call.getContext().tables();
+        var requestItems = new RequestItems<List<TransactAction.Parsed>>("BatchWriteItem", MAX_WRITE_COUNT);
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
-                case "RequestItems" -> readTables(json);
+                case "RequestItems" ->
+                    requestItems.readMember(
+                            json,
+                            tables,
+                            () -> Parameters.readBatchList(json, MAX_WRITE_COUNT, _ -> readWrite(json, tables)),
+                            List::size);
                 case "ReturnConsumedCapacity" -> capacityDetail = Parameters.readCapacityDetail(json);
                 case "ReturnItemCollectionMetrics" ->
                     collections = Parameters.readMetricsOption(json) ? new ItemCollections(call) : null;
@@ -90,8 +98,11 @@ public final class BatchWriteRequest implements Runnable {
             }
         }
         capacity = new ConsumedCapacity(capacityDetail);
-        if (entries.isEmpty()) {
-            throw new ValidationException("The requestItems parameter is required for BatchWriteItem");
+        var writesByTable = requestItems.requireEntries(json, tables);
+        requestItems.checkItemCount();
+        for (Map.Entry<String, List<TransactAction.Parsed>> table : writesByTable) {
+            capacity.addRequestedName(table.getKey());
+            table.getValue().forEach(write -> entries.add(compileWrite(table.getKey(), write)));
         }
         Parameters.requireDistinctKeys(entries, entry -> entry.operation().key(), DUPLICATE_KEY);
         if (!hasInvocationId) {
@@ -100,19 +111,7 @@ public final class BatchWriteRequest implements Runnable {
         }
     }
 
-    private void readTables(JsonReader json) {
-        json.beginObject();
-        for (String name; (name = json.nextMember()) != null; ) {
-            String tableName = name;
-            entries.addAll(Parameters.readList(json, MAX_WRITE_COUNT, _ -> readEntry(json, tableName)));
-            if (entries.size() > MAX_WRITE_COUNT) {
-                throw new ValidationException(
-                        "Too many items requested for the BatchWriteItem call: the limit is " + MAX_WRITE_COUNT);
-            }
-        }
-    }
-
-    private Entry readEntry(JsonReader json, String tableName) {
+    private static TransactAction.Parsed readWrite(JsonReader json, Tables tables) {
         return Parameters.readUnion(
                 json, "A WriteRequest can only contain one of PutRequest or DeleteRequest", name -> {
                     WriteKind kind = switch (name) {
@@ -120,12 +119,21 @@ public final class BatchWriteRequest implements Runnable {
                         case "DeleteRequest" -> WriteKind.DELETE;
                         default -> throw json.createUnsupportedError();
                     };
-                    Parameters parameters = Parameters.readObject(json, kind == WriteKind.PUT ? PUT : DELETE);
-                    parameters.tableName = tableName;
-                    ItemWrite write = ItemWrite.compile(call.getContext(), kind, parameters, 1);
-                    WriteRights.authorizeProgram(call, write.operation().program());
-                    return new Entry(tableName, write.schema(), write.operation());
+                    return new TransactAction.Parsed(
+                            kind, Parameters.readAction(json, tables, kind == WriteKind.PUT ? PUT : DELETE));
                 });
+    }
+
+    private Entry compileWrite(String tableName, TransactAction.Parsed parsed) {
+        parsed.parameters().tableName = tableName;
+        ItemWrite write;
+        try {
+            write = ItemWrite.compile(call.getContext(), parsed.kind(), parsed.parameters(), 1);
+        } catch (KeySchemaException e) {
+            throw e.concernsIndex() ? e : KeySchema.createMismatchError();
+        }
+        WriteRights.authorizeProgram(call, write.operation().program());
+        return new Entry(tableName, write.schema(), write.operation());
     }
 
     @Override

@@ -112,8 +112,8 @@ final class Cancellations {
             byte[] key = item.keyAttributes();
             json.writeStringProperty("TableName", tableName);
             Json.writeItemMember(json, "Key", key);
-            // Applications compare the message of a failed condition for equality.
-            if (reason.code() != Reason.Code.CONDITION_FAILED) {
+            // Applications compare these messages for equality.
+            if (reason.code() != Reason.Code.CONDITION_FAILED && reason.code() != Reason.Code.INVALID) {
                 message += " (table " + tableName + (key == null ? "" : ", key " + Json.formatItem(key)) + ")";
             }
         }

@@ -46,13 +46,13 @@ public final class GetRequests {
     record Syntax() implements RequestPatterns.Syntax<ItemRead> {
         @Override
         public ItemRead parseObject(ApiContext context) {
-            return compileRead(context, Parameters.readObject(context.json(), REQUEST_PARAMETERS));
+            return compileRead(context, Parameters.readRequest(context.json(), context.tables(), REQUEST_PARAMETERS));
         }
 
         @Override
         public RequestPatterns.Statement<ItemRead> compileStatement(
                 ApiContext context, JsonReader json, ScalarList markers) {
-            Parameters parameters = Parameters.readObject(json, REQUEST_PARAMETERS);
+            Parameters parameters = Parameters.readRequest(json, context.tables(), REQUEST_PARAMETERS);
             ItemRead read = compileRead(context, parameters);
             KeySchema schema = read.item().schema();
             ReadPlan plan = read.plan();
@@ -82,6 +82,7 @@ public final class GetRequests {
         Parameters parameters = read.parameters();
         if (parameters.capacityDetail.isRequested()) {
             new ConsumedCapacity(parameters.capacityDetail)
+                    .addRequestedName(parameters.tableName)
                     .addItemRead(read.item().schema(), storedItem, parameters.consistentRead)
                     .writeObject(json);
         }
@@ -94,23 +95,31 @@ public final class GetRequests {
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
                 case "TransactItems" ->
-                    actions = Parameters.readList(json, Parameters.MAX_KEY_COUNT, GetRequests::readAction);
+                    actions = Parameters.readList(
+                            json,
+                            Parameters.MAX_KEY_COUNT,
+                            _ -> readAction(json, call.getContext().tables()));
                 case "ReturnConsumedCapacity" -> capacityDetail = Parameters.readCapacityDetail(json);
                 default -> throw json.createUnsupportedError();
             }
         }
+        json.requireValidMembers();
         return createTransactGetTask(call, Parameters.require(actions, "TransactItems"), capacityDetail);
     }
 
     private static Runnable createTransactGetTask(
             Call call, List<Parameters> actions, ConsumedCapacity.Detail capacityDetail) {
+        call.getContext().tables().checkTablesTogether(actions.stream().map(action -> action.tableName));
         List<ItemRead> reads = new ArrayList<>(actions.size());
         for (Parameters action : actions) {
             try {
                 reads.add(compileRead(call.getContext(), action));
             } catch (KeySchemaException e) {
                 Response response = Cancellations.describeInvalidKey(
-                        actions.size(), reads.size(), Tables.parseName(action.tableName), e.getMessage());
+                        actions.size(),
+                        reads.size(),
+                        call.getContext().tables().resolveName(action.tableName),
+                        e.getMessage());
                 return () -> call.handleCatalogError(response);
             }
         }
@@ -129,17 +138,17 @@ public final class GetRequests {
         });
     }
 
-    private static Parameters readAction(JsonReader json) {
+    private static Parameters readAction(JsonReader json, Tables tables) {
         return Parameters.readUnion(json, "TransactItems can only contain Get", name -> {
             if (!name.equals("Get")) {
                 throw json.createUnsupportedError();
             }
-            return Parameters.readObject(json, ACTION_PARAMETERS);
+            return Parameters.readAction(json, tables, ACTION_PARAMETERS);
         });
     }
 
     private static ItemRead compileRead(ApiContext context, Parameters parameters) {
-        byte[] attributes = Parameters.require(parameters.key, "Key");
+        byte[] attributes = Parameters.require(parameters.requireValidValues().key, "Key");
         KeySchema schema = parameters.resolveReadTable(context);
         ReadPlan plan = context.compiler().compileRead(schema, parameters.getReadExpressions());
         return new ItemRead(new ItemReference(schema, schema.encodeKey(attributes)), plan, parameters);
@@ -158,8 +167,9 @@ public final class GetRequests {
         if (capacityDetail.isRequested()) {
             var capacity = ConsumedCapacity.createForReadTransaction(capacityDetail);
             for (int index = 0; index < reads.size(); index++) {
-                capacity.addItemRead(
-                        reads.get(index).item().schema(), found.items().get(index), true);
+                capacity.addRequestedName(reads.get(index).parameters().tableName)
+                        .addItemRead(
+                                reads.get(index).item().schema(), found.items().get(index), true);
             }
             capacity.writeArray(json);
         }

@@ -1,14 +1,17 @@
 package wold.gateway.api.item;
 
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.expression.Dialect;
+import wold.expression.ExpressionCompiler;
 import wold.expression.ProgramPattern;
 import wold.expression.WriteAction;
 import wold.gateway.api.ApiContext;
 import wold.gateway.api.ApiException;
 import wold.gateway.api.parameter.Parameters;
+import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.ScalarList;
 import wold.item.TableDefinition;
@@ -18,7 +21,7 @@ import wold.transaction.protocol.Operation;
 /** A validated write to one item. */
 record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
     static ItemWrite compile(ApiContext context, WriteKind kind, Parameters parameters, int actionCount) {
-        WriteAction action = createAction(kind, parameters, actionCount);
+        WriteAction action = createAction(context, kind, parameters, actionCount);
         KeySchema schema;
         try {
             schema = context.tables().resolveTable(parameters.tableName);
@@ -38,10 +41,23 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) {
                         : Operation.bind(schema, key, program));
     }
 
-    static WriteAction createAction(WriteKind kind, Parameters parameters, int actionCount) {
+    /** An invalid expression takes precedence over an invalid key or item. */
+    static WriteAction createAction(ApiContext context, WriteKind kind, Parameters parameters, int actionCount) {
+        if (parameters.hasInvalidValue()) {
+            ExpressionCompiler.checkReturnValues(kind == WriteKind.UPDATE, parameters.returnValues);
+            if (!parameters.hasInvalidExpressions()) {
+                context.compiler()
+                        .compileWrite(null, createAction(kind, parameters, Items.encode(Map.of()), actionCount));
+            }
+            parameters.requireValidValues();
+        }
         byte[] attributes = kind == WriteKind.PUT
                 ? Parameters.require(parameters.item, "Item")
                 : Parameters.require(parameters.key, "Key");
+        return createAction(kind, parameters, attributes, actionCount);
+    }
+
+    private static WriteAction createAction(WriteKind kind, Parameters parameters, byte[] attributes, int actionCount) {
         WriteAction action = switch (kind) {
             case PUT -> WriteAction.createPut(attributes);
             case UPDATE -> WriteAction.createUpdate(attributes);

@@ -29,9 +29,7 @@ public record LoopPatterns(
                 new RequestPatterns<>(new GetRequests.Syntax(), HASHED_REQUEST_BYTES, variables),
                 Stream.of(WriteKind.values())
                         .map(kind -> new RequestPatterns<>(
-                                new WriteItemRequest.Syntax(kind, kind.listRequestParameters()),
-                                HASHED_REQUEST_BYTES,
-                                variables))
+                                new WriteItemRequest.Syntax(kind), HASHED_REQUEST_BYTES, variables))
                         .toList(),
                 new ByteWriter(0));
     }

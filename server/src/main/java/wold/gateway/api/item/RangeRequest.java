@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.expression.ReadPlan;
 import wold.gateway.api.Call;
-import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.ConsumedCapacity;
 import wold.gateway.api.parameter.Parameter;
 import wold.gateway.api.parameter.Parameters;
+import wold.gateway.json.ConstraintException;
 import wold.gateway.json.Json;
 import wold.item.IndexDefinition;
 import wold.item.IndexSchema;
@@ -89,12 +89,11 @@ public final class RangeRequest {
 
     private static void checkSelect(Parameters parameters) {
         Parameters.Select select = parameters.select;
-        if (select == Parameters.Select.ALL_PROJECTED_ATTRIBUTES && parameters.indexName == null) {
-            throw new ValidationException("ALL_PROJECTED_ATTRIBUTES can be used only when Querying using an IndexName");
-        }
+
         if (select == Parameters.Select.SPECIFIC_ATTRIBUTES && parameters.projection == null) {
-            throw new ValidationException(
-                    "Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES");
+            throw new ConstraintException(
+                    List.of(
+                            "Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES"));
         }
         if (select != null && select != Parameters.Select.SPECIFIC_ATTRIBUTES && parameters.projection != null) {
             Parameter projection =
@@ -102,12 +101,16 @@ public final class RangeRequest {
             throw new ValidationException("Cannot specify the " + projection.getMemberName() + " when choosing to get "
                     + (select == Parameters.Select.COUNT ? "only the Count" : select));
         }
+        if (select == Parameters.Select.ALL_PROJECTED_ATTRIBUTES && parameters.indexName == null) {
+            throw new ValidationException("ALL_PROJECTED_ATTRIBUTES can be used only when Querying using an IndexName");
+        }
     }
 
     public static Runnable prepareQuery(Call call) {
-        Parameters parameters = Parameters.readObject(call.getJson(), QUERY_PARAMETERS);
+        Parameters parameters =
+                Parameters.readRequest(call.getJson(), call.getContext().tables(), QUERY_PARAMETERS);
         if (parameters.keyCondition == null) {
-            Tables.parseName(parameters.tableName);
+
             throw new ValidationException(
                     "Either the KeyConditions or KeyConditionExpression parameter must be specified in the request.");
         }
@@ -116,7 +119,8 @@ public final class RangeRequest {
     }
 
     public static Runnable prepareScan(Call call) {
-        Parameters parameters = Parameters.readObject(call.getJson(), SCAN_PARAMETERS);
+        Parameters parameters =
+                Parameters.readRequest(call.getJson(), call.getContext().tables(), SCAN_PARAMETERS);
         if ((parameters.segment < 0) != (parameters.totalSegments < 0)) {
             throw new ValidationException(
                     parameters.segment < 0
@@ -127,8 +131,7 @@ public final class RangeRequest {
         int segmentCount = Math.max(parameters.totalSegments, 1);
         if (segment >= segmentCount) {
             throw new ValidationException(
-                    "The Segment parameter is zero-based and must be less than parameter TotalSegments: Segment: "
-                            + segment + " is not less than TotalSegments: " + segmentCount);
+                    "The Segment parameter is zero-based and must be less than parameter TotalSegments");
         }
         var request = new RangeRequest(call, parameters);
         int keySpaceId = request.space.getKeySpaceId();
@@ -192,12 +195,16 @@ public final class RangeRequest {
         byte[] startKey;
         try {
             startKey = space.encodeKey(startAttributes);
-        } catch (KeySchemaException e) {
-            throw new ValidationException("The provided starting key is invalid: " + e.getMessage());
+        } catch (KeySchemaException _) {
+            throw new ValidationException("The provided starting key is invalid");
         }
         if (!range.contains(startKey)) {
+            boolean isInPartition = parameters.keyCondition != null
+                    && Arrays.mismatch(range.start(), startKey) >= KeyLayout.PREFIX_BYTES;
             throw new ValidationException(
-                    "The provided starting key is outside query boundaries based on provided conditions or the scan's segment");
+                    isInPartition
+                            ? "The provided starting key does not match the range key predicate"
+                            : "The provided starting key is outside query boundaries based on provided conditions or the scan's segment");
         }
         if (isLastPossibleKey(range, startKey)) {
             throw new ValidationException(
@@ -253,7 +260,7 @@ public final class RangeRequest {
     }
 
     private ConsumedCapacity computeCapacity(List<Row> scannedRows) {
-        var capacity = new ConsumedCapacity(parameters.capacityDetail);
+        var capacity = new ConsumedCapacity(parameters.capacityDetail).addRequestedName(parameters.tableName);
         int scannedBytes = 0;
         for (Row row : scannedRows) {
             scannedBytes += Items.getSize(index != null && fetchesItems ? index.projectItem(row.value()) : row.value());

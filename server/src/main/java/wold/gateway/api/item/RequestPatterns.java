@@ -3,6 +3,7 @@ package wold.gateway.api.item;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wold.expression.ExpressionCompiler;
 import wold.gateway.api.ApiContext;
 import wold.gateway.api.ApiException;
 import wold.gateway.json.JsonPattern;
@@ -31,7 +32,7 @@ final class RequestPatterns<T> {
     private static final int MAX_TOTAL_TEXT_BYTES = 32 << 10;
 
     /** An object with larger values may exceed a size limit, which only the compiler checks. */
-    private static final int MAX_VARIABLE_BYTES = 32 << 10;
+    private static final int MAX_VARIABLE_BYTES = ExpressionCompiler.MAX_SMALL_VALUE_BYTES - 2 * MAX_TEXT_BYTES;
 
     private static final int NO_VARIABLE = -1;
 

@@ -51,6 +51,9 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
     private final UnboundAction[] unboundActions;
     private final long[] keyLocators;
 
+    /** The names or ARNs of the actions, if the response needs them. */
+    private final List<String> requestedNames;
+
     /** One for each action, unless there is a {@link #rejection}. */
     private List<Operation> operations;
 
@@ -90,7 +93,13 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
             }
         }
         actions = Parameters.require(actions, "TransactItems");
+        json.requireValidMembers();
         clientToken = tokenText == null ? null : context.digests().digestToken(tokenText);
+        requestedNames = capacityDetail.isRequested()
+                ? actions.stream()
+                        .map(action -> Objects.requireNonNullElse(action.tableName(), ""))
+                        .toList()
+                : List.of();
         call.getAccessRecord().setToken(tokenText);
         unboundActions = new UnboundAction[actions.size()];
         keyLocators = new long[actions.size()];
@@ -102,14 +111,23 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
 
     private void compileActions(List<TransactAction> actions) {
         int payloadBytes = 0;
+        boolean hasCheckedTables = false;
         for (int index = 0; index < actions.size(); index++) {
             switch (actions.get(index)) {
-                case TransactAction.Compiled(KeySchema schema, Operation operation, long keyLocator) -> {
+                case TransactAction.Compiled(var _, KeySchema schema, Operation operation, long keyLocator) -> {
                     WritePrograms.setActionCount(operation.program(), actions.size());
                     addOperation(index, schema, operation);
                     keyLocators[index] = keyLocator;
                 }
-                case TransactAction.Parsed parsed -> compileAction(index, parsed);
+                case TransactAction.Parsed parsed -> {
+                    if (!hasCheckedTables) {
+                        call.getContext()
+                                .tables()
+                                .checkTablesTogether(actions.stream().map(TransactAction::tableName));
+                        hasCheckedTables = true;
+                    }
+                    compileAction(index, parsed);
+                }
             }
             UnboundAction action = unboundActions[index];
             WriteRights.authorizeProgram(call, action.program());
@@ -132,9 +150,10 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
                     write.schema(), write.operation().program());
         } catch (ApiException | ValidationException e) {
             // An error that does not depend on the table is thrown again here.
-            WriteAction unbound = ItemWrite.createAction(action.kind(), action.parameters(), unboundActions.length);
-            String tableName = call.getContext().tables().resolveName(action.parameters().tableName);
+            WriteAction unbound = ItemWrite.createAction(
+                    call.getContext(), action.kind(), action.parameters(), unboundActions.length);
             byte[] program = compileWithoutTable(unbound);
+            String tableName = call.getContext().tables().resolveName(action.tableName());
             unboundActions[index] = new UnboundAction(
                     tableName, program, WritePrograms.hasAttributes(program) ? null : unbound.getAttributes());
             recordRejection(index, e);
@@ -180,6 +199,9 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
     private Runnable rebindTables() {
         operations = new ArrayList<>(unboundActions.length);
         restorePoints.clear();
+        call.getContext()
+                .tables()
+                .checkTablesTogether(Arrays.stream(unboundActions).map(UnboundAction::tableName));
         for (int index = 0; index < unboundActions.length; index++) {
             UnboundAction action = unboundActions[index];
             try {
@@ -333,6 +355,7 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
     /** If the token's first request did not ask for {@code writeUnits}, only a Put counts more than the minimum. */
     private void writeCapacity(JsonGenerator json, List<Integer> writeUnits) {
         var capacity = ConsumedCapacity.createForWriteTransaction(capacityDetail);
+        requestedNames.forEach(capacity::addRequestedName);
         for (int index = 0; index < unboundActions.length; index++) {
             UnboundAction action = unboundActions[index];
             capacity.addUnits(

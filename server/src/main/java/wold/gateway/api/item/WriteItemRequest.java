@@ -35,12 +35,18 @@ public final class WriteItemRequest implements Runnable {
     /** With a {@code rejection}, only an earlier release accepts the write, and it can only be replayed. */
     record Body(
             ItemWrite write,
+            @Nullable String requestedName,
             ConsumedCapacity.Detail capacityDetail,
             boolean returnsMetrics,
             @Nullable Response rejection) {}
 
     /** After a match, the write's action has markers for values. Only its expressions and options are used. */
-    record Syntax(WriteKind kind, Set<Parameter> allowed) implements RequestPatterns.Syntax<Body> {
+    record Syntax(WriteKind kind, Set<Parameter> allowed, List<String> memberOrder)
+            implements RequestPatterns.Syntax<Body> {
+        Syntax(WriteKind kind) {
+            this(kind, kind.listRequestParameters(), kind.listMemberOrder());
+        }
+
         @Override
         public Body parseObject(ApiContext context) {
             return readBody(context, context.json());
@@ -60,30 +66,43 @@ public final class WriteItemRequest implements Runnable {
                     markers,
                     operation -> new Body(
                             new ItemWrite(write.schema(), write.action(), operation),
+                            body.requestedName(),
                             body.capacityDetail(),
                             body.returnsMetrics(),
                             null));
         }
 
         private Body readBody(ApiContext context, JsonReader json) {
-            Parameters parameters = Parameters.readObject(json, allowed);
+            Parameters parameters = Parameters.readRequest(json, context.tables(), allowed, memberOrder);
             try {
                 return new Body(
                         ItemWrite.compile(context, kind, parameters, 1),
+                        parameters.tableName,
                         parameters.capacityDetail,
                         parameters.returnsMetrics,
                         null);
-            } catch (ValidationException invalid) {
+            } catch (ValidationException e) {
+                ValidationException invalid = formatError(context, parameters, e);
                 parameters.dialect = Dialect.LENIENT;
                 try {
                     return new Body(
                             ItemWrite.compile(context, kind, parameters, 1),
+                            parameters.tableName,
                             parameters.capacityDetail,
                             parameters.returnsMetrics,
                             ApiError.VALIDATION.toResponse(invalid.getMessage()));
                 } catch (ApiException | ValidationException _) {
                     throw invalid;
                 }
+            }
+        }
+
+        private ValidationException formatError(ApiContext context, Parameters parameters, ValidationException error) {
+            try {
+                context.compiler().compileWrite(null, ItemWrite.createAction(context, kind, parameters, 1));
+                return error;
+            } catch (ValidationException tableIndependentError) {
+                return parameters.formatWriteError(tableIndependentError);
             }
         }
     }
@@ -153,6 +172,7 @@ public final class WriteItemRequest implements Runnable {
             }
             if (body.capacityDetail().isRequested()) {
                 new ConsumedCapacity(body.capacityDetail())
+                        .addRequestedName(body.requestedName())
                         .addUnits(body.write().schema(), written.writeUnits())
                         .addIndexWrites(body.write().schema().getTable(), written.indexUnits())
                         .writeObject(json);

@@ -2,6 +2,7 @@ package wold.gateway.api.item;
 
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import wold.gateway.api.parameter.Parameter;
 
@@ -41,5 +42,38 @@ public enum WriteKind {
             parameters.add(Parameter.ATTRIBUTE_UPDATES);
         }
         return parameters;
+    }
+
+    /** Returns the order in which DynamoDB lists the invalid members of the operation of its own. */
+    List<String> listMemberOrder() {
+        return switch (this) {
+            case PUT ->
+                List.of(
+                        "returnValues",
+                        "conditionalOperator",
+                        "item",
+                        "returnValuesOnConditionCheckFailure",
+                        "returnConsumedCapacity",
+                        "returnItemCollectionMetrics",
+                        "tableName");
+            case UPDATE ->
+                List.of(
+                        "returnConsumedCapacity",
+                        "tableName",
+                        "returnValues",
+                        "conditionalOperator",
+                        "returnValuesOnConditionCheckFailure",
+                        "returnItemCollectionMetrics",
+                        "key");
+            case DELETE, CONDITION_CHECK ->
+                List.of(
+                        "returnValues",
+                        "conditionalOperator",
+                        "returnValuesOnConditionCheckFailure",
+                        "returnConsumedCapacity",
+                        "returnItemCollectionMetrics",
+                        "key",
+                        "tableName");
+        };
     }
 }

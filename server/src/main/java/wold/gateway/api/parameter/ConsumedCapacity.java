@@ -1,10 +1,13 @@
 package wold.gateway.api.parameter;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import wold.gateway.api.TableNames;
 import wold.item.IndexDefinition;
 import wold.item.IndexSchema;
 import wold.item.Items;
@@ -22,6 +25,7 @@ public final class ConsumedCapacity {
     private final @Nullable String transactionUnitsName;
 
     private final Map<String, Double> unitsByTable = new LinkedHashMap<>();
+    private final Map<String, String> requestedNameByTable = new HashMap<>();
 
     /** The share of each index in its table's units. */
     private final Map<IndexName, Double> unitsByIndex = new LinkedHashMap<>();
@@ -104,6 +108,15 @@ public final class ConsumedCapacity {
         return this;
     }
 
+    /** Makes the result name a table by its ARN if the request has. */
+    @CanIgnoreReturnValue
+    public ConsumedCapacity addRequestedName(@Nullable String nameOrArn) {
+        if (nameOrArn != null) {
+            requestedNameByTable.putIfAbsent(TableNames.extractName(nameOrArn), nameOrArn);
+        }
+        return this;
+    }
+
     /** Writes the member of an operation on one table. */
     public void writeObject(JsonGenerator json) {
         writeTables(json.writeName(MEMBER_NAME));
@@ -117,7 +130,10 @@ public final class ConsumedCapacity {
 
     private void writeTables(JsonGenerator json) {
         unitsByTable.forEach((tableName, units) -> {
-            writeUnits(json.writeStartObject().writeStringProperty("TableName", tableName), units);
+            writeUnits(
+                    json.writeStartObject()
+                            .writeStringProperty("TableName", requestedNameByTable.getOrDefault(tableName, tableName)),
+                    units);
             if (detail == Detail.INDEXES) {
                 double indexUnits = writeIndexes(json, tableName, false) + writeIndexes(json, tableName, true);
                 writeUnits(json.writeObjectPropertyStart("Table"), units - indexUnits);

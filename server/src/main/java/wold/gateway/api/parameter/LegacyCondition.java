@@ -103,6 +103,10 @@ record LegacyCondition(Operator operator, List<Value> operands) {
         if (exists != null) {
             throw createForParameter("Exists and ComparisonOperator cannot be used together" + suffix);
         }
+        if (isExpected && operands == null && value == null && operator != null && !operator.acceptsOperandCount(0)) {
+            throw createForParameter(
+                    "Value or AttributeValueList must be used with ComparisonOperator: " + operator + suffix);
+        }
         if (operands == null) {
             operands = value == null ? List.of() : List.of(value);
         }

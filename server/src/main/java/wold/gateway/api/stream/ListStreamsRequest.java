@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
-import wold.gateway.api.Tables;
+import wold.gateway.api.TableNames;
 import wold.gateway.json.JsonReader;
 import wold.item.StreamDefinition;
 import wold.item.ValidationException;
@@ -60,12 +60,12 @@ public final class ListStreamsRequest implements Runnable {
     }
 
     /** DynamoDB refuses an ARN here, with this message. */
-    private static String parseTableName(String name) {
-        if (name.startsWith("arn:")) {
+    private String parseTableName(String name) {
+        if (TableNames.isArn(name)) {
             throw new ValidationException(
                     "TableName must be at least 3 characters long and at most 255 characters long");
         }
-        return Tables.parseName(name);
+        return call.getContext().tables().parseNameInScope(name);
     }
 
     private void writePage(JsonGenerator json, List<StreamDefinition> streams) {

@@ -53,7 +53,13 @@ public final class CreateTableRequest implements Runnable {
                 default -> settings.readSetting(json, name);
             }
         }
-        Parameters.requireValidMembers(json, tableName);
+        if (json.hasViolations()) {
+            ValidationException error = json.takeViolations();
+            if (tableName != null) {
+                call.getContext().tables().parseNameInScope(tableName);
+            }
+            throw error;
+        }
         if (tableName == null) {
             throw new ValidationException("The parameter 'TableName' is required but was not present in the request");
         }

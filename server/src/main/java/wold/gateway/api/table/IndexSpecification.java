@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import wold.gateway.api.TableNames;
 import wold.gateway.api.TableSizes;
-import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.api.table.KeyDefinitions.Attribute;
 import wold.gateway.api.table.KeyDefinitions.KeyRole;
@@ -190,7 +190,7 @@ record IndexSpecification(
         json.beginObject();
         for (String name; (name = json.nextMember()) != null; ) {
             if (name.equals("IndexName")) {
-                indexName = Tables.readIndexName(json);
+                indexName = TableNames.readName(json);
             } else if (name.equals("KeySchema") && isNew) {
                 roles = isGlobal ? KeyDefinitions.readGlobalRoles(json) : KeyDefinitions.readRoles(json);
             } else if (name.equals("Projection") && isNew) {

@@ -12,6 +12,7 @@ import wold.gateway.api.ApiError;
 import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
 import wold.gateway.api.Failures;
+import wold.gateway.api.TableNames;
 import wold.gateway.api.TableSizes;
 import wold.gateway.api.Tables;
 import wold.gateway.api.parameter.Parameters;
@@ -55,13 +56,23 @@ public final class TableRequests {
         int limit = MAX_LIST_COUNT;
         for (String name; (name = json.nextMember()) != null; ) {
             switch (name) {
-                case "ExclusiveStartTableName" ->
-                    startName = call.getContext().tables().parseNameInScope(json.readString());
+                case "ExclusiveStartTableName" -> startName = readStartName(call);
                 case "Limit" -> limit = json.readInt(1, MAX_LIST_COUNT);
                 default -> throw json.createUnsupportedError();
             }
         }
         return createListTask(call, startName, limit);
+    }
+
+    private static String readStartName(Call call) {
+        JsonReader json = call.getJson();
+        int offset = json.findNextToken();
+        String name = json.readString();
+        call.getContext()
+                .tables()
+                .listViolations(name, true)
+                .forEach(clause -> json.addViolation(offset, null, name, clause));
+        return TableNames.extractName(name);
     }
 
     private static Runnable createListTask(Call call, String startName, int limit) {
@@ -249,13 +260,17 @@ public final class TableRequests {
             call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse(Tables.describeInactiveTable(table)));
             return;
         }
+        if (status == MapStatus.ALREADY_EXISTS) {
+            call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse("Table already exists: " + name));
+            return;
+        }
         String limitNote = status == MapStatus.LIMIT_EXCEEDED
                 ? ". The tags of all tables may have " + TagBudget.MAX_BYTES + " bytes of it"
                 : "";
         call.sendResponse(Failures.describeStatus(
                 status,
                 "Table: " + name + limitNote,
-                "it has deletion protection. Disable that with UpdateTable first"));
+                "it is protected against deletion. Disable deletion protection with UpdateTable first"));
     }
 
     /** As in DynamoDB, the response to a change of indexes says UPDATING, and an index that is not yet readable is empty. */

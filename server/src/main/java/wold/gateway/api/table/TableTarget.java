@@ -7,6 +7,7 @@ import wold.gateway.api.Call;
 import wold.gateway.json.JsonReader;
 import wold.gateway.json.Violations;
 import wold.item.TableDefinition;
+import wold.item.ValidationException;
 
 /**
  * The table that a request changes.
@@ -26,7 +27,13 @@ public record TableTarget(String name, @Nullable UUID tableId) {
                 default -> readOtherMember.accept(name);
             }
         }
-        return new TableTarget(call.getContext().tables().resolveName(tableName), tableId);
+        // An invalid name takes precedence over the violations of other members.
+        ValidationException error = json.hasViolations() ? json.takeViolations() : null;
+        var target = new TableTarget(call.getContext().tables().resolveName(tableName), tableId);
+        if (error != null) {
+            throw error;
+        }
+        return target;
     }
 
     /** Reads a request without other members. */

@@ -25,7 +25,7 @@ public final class TagRequests {
     private static final int MAX_VALUE_CHARS = 256;
     private static final Pattern TAG_TEXT = Pattern.compile("[\\p{L}\\p{Z}\\p{N}_.:/=+\\-@]*");
     private static final String RESERVED_PREFIX = "aws:";
-    private static final String TOO_MANY_TAGS = "A table can have at most " + MAX_TAG_COUNT + " Tags";
+    private static final String TOO_MANY_TAGS = "Number of Tags exceed the current limit for the provided ResourceArn";
 
     /** A request's table, and the value of its only other member. */
     private record Body<T>(String tableName, @Nullable T value) {}
@@ -88,14 +88,11 @@ public final class TagRequests {
         return new Body<>(call.getContext().tables().resolveName(arn), value);
     }
 
-    /** Reads a list of tags, in which a repeated key overwrites. */
+    /** Reads a list of tags, whose keys must differ. */
     static Map<String, String> readTags(JsonReader json) {
         Map<String, String> tags = new HashMap<>();
         json.beginArray();
-        for (int tagCount = 1; json.nextElement(); tagCount++) {
-            if (tagCount > MAX_TAG_COUNT) {
-                throw new ValidationException(TOO_MANY_TAGS);
-            }
+        while (json.nextElement()) {
             json.beginObject();
             String key = null;
             String value = null;
@@ -106,7 +103,12 @@ public final class TagRequests {
                     default -> throw json.createUnsupportedError();
                 }
             }
-            tags.put(Parameters.require(key, "Tags.Key"), Parameters.require(value, "Tags.Value"));
+            if (tags.put(Parameters.require(key, "Tags.Key"), Parameters.require(value, "Tags.Value")) != null) {
+                throw new ValidationException("Duplicate Tag Keys provided as input: Duplicate Tag Key found " + key);
+            }
+            if (tags.size() > MAX_TAG_COUNT) {
+                throw new ValidationException(TOO_MANY_TAGS);
+            }
         }
         return tags;
     }
@@ -114,7 +116,7 @@ public final class TagRequests {
     private static String readKey(JsonReader json) {
         String key = readText(json, "Tags.Key", 1, MAX_KEY_CHARS);
         if (key.regionMatches(true, 0, RESERVED_PREFIX, 0, RESERVED_PREFIX.length())) {
-            throw new ValidationException("The tag key " + key + " has the reserved prefix " + RESERVED_PREFIX);
+            throw new ValidationException("Tag Key cannot be prefixed with " + RESERVED_PREFIX + ", Key: " + key);
         }
         return key;
     }

@@ -1,5 +1,6 @@
 package wold.gateway.api.table;
 
+import java.util.Objects;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.Parameters;
@@ -52,8 +53,13 @@ public final class TimeToLiveRequests {
                 default -> throw json.createUnsupportedError();
             }
         }
-        return new TableUpdate.TimeToLive(
-                Parameters.require(enabled, "Enabled"), Parameters.require(attributeName, "AttributeName"));
+        if (attributeName == null) {
+            json.addMissingMember(SPECIFICATION + ".attributeName");
+        }
+        if (enabled == null) {
+            json.addMissingMember(SPECIFICATION + ".enabled");
+        }
+        return new TableUpdate.TimeToLive(Boolean.TRUE.equals(enabled), Objects.requireNonNullElse(attributeName, ""));
     }
 
     private static Runnable createUpdateTask(Call call, TableTarget target, TableUpdate.TimeToLive specification) {
