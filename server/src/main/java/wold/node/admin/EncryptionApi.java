@@ -106,12 +106,19 @@ public final class EncryptionApi {
                 : new EncryptionReport.Replica(
                         status.shard(),
                         status.lastIndex(),
-                        status.waitReason() == ReplicaStatus.WaitReason.NONE
+                        status.waitReason() == ReplicaStatus.WaitReason.NONE && !hasCopyForSplit(status.shard(), state)
                                 ? state.findFinishedIndex(status.appliedIndex())
                                 : -1,
                         node.getMap().topology().getRanges().isDataShard(status.shard())
                                 ? state.getLedger().getRecordCount()
                                 : 0,
                         state.getSnapshot().getState().isOpen());
+    }
+
+    /** The rows that a split has duplicated can outlive the deletion of their originals. */
+    private boolean hasCopyForSplit(int shard, ShardState state) {
+        return state.getSplits().getHandover() != null
+                || (state.getRange() == null
+                        && node.getMap().topology().getRanges().findSplit(shard) != null);
     }
 }

@@ -517,6 +517,10 @@ public final class RequestRouter {
     }
 
     private Result createTimeoutResult(PendingRequest pending) {
+        if (pending.shard >= router.getRanges().getGroupCount()) {
+            // No shard can refuse a request for the child of a split that the range table lacks.
+            hooks.refreshRanges.run();
+        }
         if (!isWrite(pending.request) || !(pending.outstanding || pending.mayHaveStarted)) {
             return new Result.Refused(router.canReachMajority() ? Result.Cause.TIMEOUT : Result.Cause.NO_MAJORITY);
         }

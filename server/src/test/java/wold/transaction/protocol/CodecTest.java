@@ -27,6 +27,7 @@ class CodecTest {
     private static final Digest PAYLOAD = new Digest(3, -4);
     private static final Position ATTEMPT = new Position(1023, 5, 1L << 40);
     private static final Position VOTE = new Position(7, 300, 9);
+    private static final SplitBatch BATCH = new SplitBatch(ATTEMPT, 300, KEY, VALUE, new byte[] {5});
     private static final Operation OPERATION = new Operation(KEY, VALUE);
     private static final List<Reason> REASONS = List.of(Reason.NONE, new Reason(Reason.Code.CONDITION_FAILED, VALUE));
     private static final Request.Keys KEYS = new Request.Keys(List.of(KEY), true);
@@ -59,6 +60,9 @@ class CodecTest {
             createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, CONTEXT)),
             createCall(new Request.Write(null, OPERATION, 0, CONTEXT)),
             createCall(new Request.DropTable(4)),
+            createCall(new Request.Broadcast(new HashRange(7, 9), new Request.DropTable(4))),
+            createCall(new Request.Import(BATCH)),
+            createCall(new Request.FinishSplit()),
             createCall(new Request.Index(new IndexRequest.DropIndexes(1 << 22))),
             createCall(new Request.Index(new IndexRequest.MeasureCollection(KEY))),
             createCall(new Request.Index(new IndexRequest.PredictEntries(new Operation(KEY, VALUE, VALUE, -1), 8192))),
@@ -209,6 +213,9 @@ class CodecTest {
                 new Command.SetSnapshot(new SnapshotState(TOKEN, 7, SnapshotState.Phase.CUT, 8, 9)),
                 new Command.SetRange(new HashRange(7, HashRange.HASH_COUNT)),
                 new Command.FenceMap(1L << 40),
+                new Command.Split(300, new HashRange(7, 9), 1L << 50, List.of(2, -3), BATCH),
+                new Command.Import(BATCH),
+                new Command.FinishSplit(300),
                 new Command.SetDateLimit(1L << 33, 1L << 34),
                 new Command.SetTableHidden(6, true, 1L << 40),
                 new Command.SetIndex(new AddedIndex(2, 3, KEY, 1L << 31, 5, 6)),

@@ -193,7 +193,7 @@ public final class FaultDriver {
 
     /** Cuts one shard's leader off from its followers only, so that it keeps answering while they elect another. */
     private void cutOffLeader(SimulatedMachine machine, long durationNanos) {
-        int groupCount = cluster.settings.shardCount() + 1;
+        int groupCount = SplitDriver.findNewestRanges(cluster).getGroupCount();
         int firstShard = scheduler.random.nextInt(groupCount);
         for (int offset = 0; offset < groupCount; offset++) {
             int shard = (firstShard + offset) % groupCount;
@@ -434,7 +434,8 @@ public final class FaultDriver {
 
     /** Prefers leaders, whose failures matter most. */
     private SimulatedMachine drawMachine() {
-        SimulatedMachine leader = inspector.findLeader(scheduler.random.nextInt(cluster.settings.shardCount() + 1));
+        SimulatedMachine leader = inspector.findLeader(
+                scheduler.random.nextInt(SplitDriver.findNewestRanges(cluster).getGroupCount()));
         return leader != null && scheduler.random.nextBoolean()
                 ? leader
                 : scheduler.drawElement(cluster.listMachines(ANY_MACHINE));

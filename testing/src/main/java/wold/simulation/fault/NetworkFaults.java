@@ -90,7 +90,8 @@ public final class NetworkFaults {
 
     /** Loses or delays one shard's replication, or its commit protocol, on all machines or on one. */
     Runnable filterShard(SimulatedMachine machine) {
-        int shard = scheduler.random.nextInt(cluster.settings.shardCount() + 1);
+        int shard =
+                scheduler.random.nextInt(SplitDriver.findNewestRanges(cluster).getGroupCount());
         boolean everywhere = scheduler.random.nextBoolean();
         boolean replication = scheduler.random.nextBoolean();
         scheduler.printTrace(() -> "filter shard=" + shard + " everywhere=" + everywhere + " raft=" + replication);

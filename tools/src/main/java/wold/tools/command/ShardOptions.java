@@ -10,7 +10,7 @@ final class ShardOptions {
             names = "--shards",
             paramLabel = "N",
             description =
-                    "Cannot be changed later. Default: 120 for every four nodes of the largest site, at most 1024.")
+                    "The initial count; shards split later. Default: 120 for every four nodes of the largest site, at most 1024.")
     @Nullable
     Integer shardCount;
 
