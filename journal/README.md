@@ -107,6 +107,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [loop-cycle](loop-cycle.md): A busy node reads its links, runs its loops, sends and syncs in one cycle.
 - [shard-count](shard-count.md): A new cluster has 120 shards for every four nodes of a site.
 - [range-table](range-table.md): The map stores the ranges, each shard checks ownership, and a design for splits.
+- [splits](splits.md): A child gets its half through its own log, a drain hands it over, and a stalled split is abandoned.
 - [compiler-cost](compiler-cost.md): Less inlining halves the optimizing compiler's work.
 
 ## Many machines

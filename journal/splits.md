@@ -14,26 +14,36 @@ that covers both shards, and a rule for replicas that miss the split. Through th
 **A new replica must prove that it never voted.** Otherwise it is incomplete, and the child's first election needs every node. `NewGroupBound` records the group count that the node
 saw under its present disk identity. With that bound only in memory, and no check that the nodes are live, 8 of 300 seeds left a child without a leader.
 
+**A stalled split is abandoned.** With the bound, 2 of 600 seeds still left a child leaderless for good: a site was destroyed while another voter was unproven, or two voters were incomplete after the third had campaigned.
+Its moves and `remove-node` then never ended. Creating the child again in a new generation would leave no unused id, but shares its terms with `cluster recover`, and needs the lost site back. It was not built.
+An abandoned id costs about 20 bytes of the map, and automatic splits back off so that a lasting cause uses few.
+
+**Every voter has the copy before the handover.** Otherwise the child tolerates fewer faults than its parent did, and `cluster recover` can restart it from a partial copy.
+
 **Ordinals follow publication.** In id order, a child that is published late would renumber the others during a backup.
 
 ## Wrong guesses
 
-`DescribeStream` first omitted the shards that had ended before the stream's start timestamp. Seed 91 then lacked a record of a transaction, and passed once all shards were listed.
+- `DescribeStream` first omitted the shards that had ended before the stream's start timestamp. Seed 91 then lacked a record of a transaction, and passed once all shards were listed.
+- A snapshot's nonces were listed by id and read by ordinal, so every backup failed once two splits had finished out of order. The simulator missed it, because its backups passed no nonce. They now do.
+- `cluster recover` refused to scan an unpublished child, and so could not run during a split. A run on real processes found it.
+- Three of the five seeds that first failed had a move inside a destroyed site. Such a move has no target until new nodes join, so the simulator's check was wrong. No earlier seed had both a move and a destroyed site.
 
-## Model
+## Checks
 
-`SplitModel` found no violation in 100,000 schedules, and one without each of its 16 rules. It does not cover the child's first election, streams or resets.
+`SplitModel` found no violation in 100,000 schedules, and one without each of its 16 rules. It does not cover the child's first election, abandonment, streams or resets; the simulator and `SplitRecoveryTest` do.
+
+`wold check --seed 7 --seconds 240 --shards 2 --nodes-per-site 1 --rate 300` passed with 26,045 commits, while 44 splits met its faults.
 
 ## Results
 
-One run each, on eight cores of a busy machine, from three one-loop nodes and `--shards 2`, with `bench --streams`:
+One run each, on eight cores of a busy machine, from three nodes and `--shards 2`:
 
 | run | within 1 s: all, ordinary, hot | from the drain to the applied `Split` | audit |
 | --- | --- | --- | --- |
-| Six operator splits at 5,000/s; 70 s measured, which may not include the last split | 99.998%, 100%, 99.92% | 168 to 233 ms | passed |
-| Growth to 17 nodes and, automatically, 8 shards, at 1,000/s for 200 s | **97.5%**, 97.9%, 81.1% | 250 to 287 ms | passed |
+| Five splits at 5,000/s for 100 s, with two loops and 1.5 million accounts | 100.000%, 100%, 99.99% | 146 to 162 ms | passed |
+| Six splits at 5,000/s, with one loop and `--streams`; 70 s measured, which may not include the last split | 99.998%, 100%, 99.92% | 168 to 233 ms | passed |
+| Growth to 17 one-loop nodes and, automatically, 8 shards, at 1,000/s for 200 s, with `--streams` | **97.5%**, 97.9%, 81.1% | 250 to 287 ms | passed |
 
-The cause of the second run's miss was not isolated; its nodes reported saturation and a lack of CPU.
-
-Of seeds 1 to 600, five fail on liveness: 14, 74, 193, 484 and 563. In 74 a child stays leaderless, and in 14 a move remains in a destroyed site; the others were not examined.
-`wold check --seed 7 --seconds 120 --shards 2` with five splits, on three contended cores, had no safety violation in 8,956 commits, but failed: a node was still shedding leaders after the 90 s allowed for a full recovery.
+In the first run, the initial load split one shard by its entry rate, and the largest copy, of a quarter of the data, took 572 batches and 35 s.
+The cause of the last run's miss was not isolated; its nodes reported saturation and a lack of CPU.
