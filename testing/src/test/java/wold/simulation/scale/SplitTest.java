@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import wold.item.HashRange;
 import wold.item.KeyLayout;
 import wold.item.ShardRanges;
 import wold.item.ShardSplit.Phase;
+import wold.item.TableDefinition;
 import wold.metadata.ClusterSettings;
 import wold.metadata.MapCommand;
 import wold.runtime.KeyRange;
@@ -29,7 +31,9 @@ import wold.simulation.ClusterInspector;
 import wold.simulation.RecordingClient;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.Scenario;
+import wold.simulation.Scheduler;
 import wold.simulation.SimulatedCluster;
+import wold.simulation.SimulatedLoop;
 import wold.simulation.SimulatedMachine;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.simulation.fault.SplitDriver;
@@ -98,6 +102,87 @@ class SplitTest {
         scenario.commitWrite(SITE_B, write);
         scenario.assertApplied(key, write);
         scenario.finishScenario();
+    }
+
+    @Test
+    void abandonsAnAttemptWhoseLastAgentDrains() {
+        TableDefinition table = scenario.createPipelinedTable();
+        String hotKey = Stream.generate(() -> scenario.createHotKey(table, Scenario.REMOTE_SHARD))
+                .filter(key -> isInUpperHalf(Scenario.REMOTE_SHARD, key))
+                .findFirst()
+                .orElseThrow();
+        Write write = scenario.createTransaction(scenario.createKey(Scenario.NEIGHBOR_SHARD), hotKey);
+
+        runUntilDrain(Scenario.REMOTE_SHARD);
+        scenario.sendUntilFault(SITE_A, write, "coordinator.afterFinalPrepare", _ -> {});
+
+        scenario.commitWrite(SITE_A, write);
+        scenario.assertApplied(hotKey, write);
+        scenario.finishScenario();
+    }
+
+    @Test
+    void reroutesAPlainWriteWhoseItemLoadsDuringTheDrain() {
+        String key = createChildKey(PARENT);
+        Write firstWrite = scenario.createPlainWrite(key);
+        Write secondWrite = scenario.createPlainWrite(key);
+        scenario.commitWrite(SITE_A, firstWrite);
+        // After a checkpoint and a restart, the item is only on the disk.
+        scenario.scheduler.runFor(65 * SECOND);
+        SimulatedMachine leader = scenario.getLeader(PARENT);
+        leader.killProcess(SECOND);
+        scenario.scheduler.runFor(15 * SECOND);
+
+        startSplit(PARENT);
+        waitForPhase(CHILD, Phase.COPIED);
+        leader.extraDiskLatencyNanos = 400 * Scheduler.MILLISECOND;
+        scenario.commitWrite(SITE_A, secondWrite);
+        leader.extraDiskLatencyNanos = 0;
+        waitForPhase(CHILD, Phase.FINISHED);
+
+        scenario.assertApplied(key, firstWrite, secondWrite);
+        scenario.finishScenario();
+    }
+
+    @Test
+    void endsADrainDuringWhichASnapshotOpens() {
+        scenario.commitWrite(SITE_A, scenario.createTransaction(createChildKey(Scenario.NEIGHBOR_SHARD)));
+        Runnable deliverEntries = dropReplicationToSiteC(CHILD);
+        startSplit(Scenario.NEIGHBOR_SHARD);
+        scenario.scheduler.runFor(SECOND);
+        // A drain lasts until the leader's last entry commits.
+        Runnable endDelay = cluster.network.addFilter(
+                (_, _, type, address) -> address == Scenario.NEIGHBOR_SHARD && Scenario.isRaftMessage(type)
+                        ? 100 * Scheduler.MILLISECOND
+                        : MessageFilter.PASS);
+        cluster.faultPoints.armFault((_, name, _) -> name.equals("split.afterDrainStart"), _ -> {});
+        deliverEntries.run();
+        while (cluster.faultPoints.isArmed()) {
+            scenario.startWrite(
+                    SITE_A, scenario.createPlainWrite(scenario.createKey(Scenario.NEIGHBOR_SHARD)), _ -> {});
+            scenario.scheduler.runFor(10 * Scheduler.MILLISECOND);
+        }
+
+        SimulatedLoop gateway = cluster.listLoops().getFirst();
+        gateway.execute(() ->
+                gateway.getNodeLoop().getTransactions().getSnapshots().createSnapshot(SNAPSHOT_TOKEN, 60_000, _ -> {}));
+        scenario.scheduler.runFor(10 * SECOND);
+
+        assertThat(getRanges().isDataShard(CHILD)).isFalse();
+        endDelay.run();
+        var _ = callSnapshots((snapshots, answer) -> snapshots.releaseShards(SNAPSHOT_TOKEN, 0, 3, answer));
+        scenario.finishScenario();
+    }
+
+    @Test
+    void expiresNoTokenOfTheChildBeforeTheSplitIsFinished() {
+        startSplit(PARENT);
+        waitForPhase(CHILD, Phase.PUBLISHED);
+        assertThat(isChildExpirySuspended()).isTrue();
+
+        waitForPhase(CHILD, Phase.FINISHED);
+        scenario.simulation.waitUntilQuiescent();
+        assertThat(isChildExpirySuspended()).isFalse();
     }
 
     @Test
@@ -215,15 +300,31 @@ class SplitTest {
                         .anyMatch(split -> split.child() == child && split.phase() == phase));
     }
 
-    /** Returns a key in the upper half of the range of {@code shard}. */
+    private void runUntilDrain(int shard) {
+        cluster.faultPoints.armFault((_, name, _) -> name.equals("split.afterDrainStart"), _ -> {});
+        startSplit(shard);
+        scenario.waitUntil("shard=" + shard + " drains", () -> !cluster.faultPoints.isArmed());
+    }
+
+    private boolean isChildExpirySuspended() {
+        SimulatedLoop loop =
+                scenario.simulation.inspector.listReplicas(CHILD).getFirst().loop();
+        return Objects.requireNonNull(loop.getNodeLoop().getTransactions().findState(CHILD))
+                .getLedger()
+                .isExpirySuspended();
+    }
+
     private String createChildKey(int shard) {
-        HashRange range = cluster.ranges.getRange(shard);
-        var upperHalf = new HashRange(range.start() + range.getLength() / 2, range.end());
         return Stream.generate(() -> scenario.createKey(shard))
-                .filter(key ->
-                        upperHalf.containsHash((int) KeyLayout.getPrefix(scenario.client.model.getEncodedKey(key))))
+                .filter(key -> isInUpperHalf(shard, key))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private boolean isInUpperHalf(int shard, String key) {
+        HashRange range = cluster.ranges.getRange(shard);
+        return new HashRange(range.start() + range.getLength() / 2, range.end())
+                .containsHash((int) KeyLayout.getPrefix(scenario.client.model.getEncodedKey(key)));
     }
 
     private Runnable dropReplicationToSiteC(int shard) {
