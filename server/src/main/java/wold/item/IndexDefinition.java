@@ -2,6 +2,7 @@ package wold.item;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import java.util.stream.Stream;
 import wold.codec.ByteReader;
@@ -16,6 +17,7 @@ import wold.item.TableDefinition.KeyType;
  * @param id of a global index, which is never reused, and otherwise 0
  * @param includedAttributes the NonKeyAttributes of {@link Projection#INCLUDE}, and otherwise empty
  */
+@RecordBuilder
 public record IndexDefinition(
         int number,
         int id,
@@ -54,13 +56,13 @@ public record IndexDefinition(
     }
 
     public IndexDefinition withStatus(int newId, IndexStatus newStatus) {
-        return new IndexDefinition(
-                number, newId, name, partitionKeys, sortKeys, projection, includedAttributes, provisioning, newStatus);
+        return IndexDefinitionBuilder.builder(this).id(newId).status(newStatus).build();
     }
 
     public IndexDefinition withProvisioning(Provisioning newProvisioning) {
-        return new IndexDefinition(
-                number, id, name, partitionKeys, sortKeys, projection, includedAttributes, newProvisioning, status);
+        return IndexDefinitionBuilder.builder(this)
+                .provisioning(newProvisioning)
+                .build();
     }
 
     public boolean isGlobal() {

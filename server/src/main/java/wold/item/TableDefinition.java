@@ -1,5 +1,6 @@
 package wold.item;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id never reused, so a table created under an earlier table's name starts empty
  */
+@RecordBuilder
 public record TableDefinition(
         int id,
         String name,
@@ -58,67 +60,22 @@ public record TableDefinition(
     }
 
     public TableDefinition withPublishedName(String newName) {
-        return new TableDefinition(
-                id,
-                newName,
-                partitionKey,
-                sortKey,
-                indexes,
-                creationMillis,
-                deletionProtected,
-                timeToLiveAttribute,
-                state,
-                conflictMode,
-                new TableHistory(0, 0, 0, true, RestorePoint.NONE, 0, 0),
-                options);
+        return TableDefinitionBuilder.builder(this)
+                .name(newName)
+                .history(new TableHistory(0, 0, 0, true, RestorePoint.NONE, 0, 0))
+                .build();
     }
 
     public TableDefinition withHistory(TableHistory newHistory) {
-        return new TableDefinition(
-                id,
-                name,
-                partitionKey,
-                sortKey,
-                indexes,
-                creationMillis,
-                deletionProtected,
-                timeToLiveAttribute,
-                state,
-                conflictMode,
-                newHistory,
-                options);
+        return TableDefinitionBuilder.builder(this).history(newHistory).build();
     }
 
     public TableDefinition withOptions(TableOptions newOptions) {
-        return new TableDefinition(
-                id,
-                name,
-                partitionKey,
-                sortKey,
-                indexes,
-                creationMillis,
-                deletionProtected,
-                timeToLiveAttribute,
-                state,
-                conflictMode,
-                history,
-                newOptions);
+        return TableDefinitionBuilder.builder(this).options(newOptions).build();
     }
 
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
-        return new TableDefinition(
-                id,
-                name,
-                partitionKey,
-                sortKey,
-                newIndexes,
-                creationMillis,
-                deletionProtected,
-                timeToLiveAttribute,
-                state,
-                conflictMode,
-                history,
-                options);
+        return TableDefinitionBuilder.builder(this).indexes(newIndexes).build();
     }
 
     /** Returns the partition key, and the sort key if there is one. */
@@ -169,37 +126,17 @@ public record TableDefinition(
     }
 
     public TableDefinition withState(int newId, State newState) {
-        return new TableDefinition(
-                newId,
-                name,
-                partitionKey,
-                sortKey,
-                indexes,
-                creationMillis,
-                deletionProtected,
-                timeToLiveAttribute,
-                newState,
-                conflictMode,
-                history,
-                options);
+        return TableDefinitionBuilder.builder(this).id(newId).state(newState).build();
     }
 
     /** Replaces the settings that a table's owner can change. */
     public TableDefinition withSettings(
             boolean isProtected, @Nullable String newTimeToLiveAttribute, ConflictMode mode) {
-        return new TableDefinition(
-                id,
-                name,
-                partitionKey,
-                sortKey,
-                indexes,
-                creationMillis,
-                isProtected,
-                newTimeToLiveAttribute,
-                state,
-                mode,
-                history,
-                options);
+        return TableDefinitionBuilder.builder(this)
+                .deletionProtected(isProtected)
+                .timeToLiveAttribute(newTimeToLiveAttribute)
+                .conflictMode(mode)
+                .build();
     }
 
     public TableDefinition withConflictMode(ConflictMode mode) {

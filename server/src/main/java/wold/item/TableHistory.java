@@ -1,5 +1,7 @@
 package wold.item;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
+
 /**
  * What orders a table's creation and its changes relative to requests and backups.
  *
@@ -10,6 +12,7 @@ package wold.item;
  * @param legacyTableId the id by which releases before 0.4.0 identified plain writes to this name in the ledger, or 0
  * @param undeletionCount how often its deletion was reversed
  */
+@RecordBuilder
 public record TableHistory(
         long activationMillis,
         long activationSignedSeconds,
@@ -23,37 +26,22 @@ public record TableHistory(
     public static final int DATE_RESOLUTION_MILLIS = 1_000;
 
     public TableHistory withNextSettingsVersion() {
-        return new TableHistory(
-                activationMillis,
-                activationSignedSeconds,
-                settingsVersion + 1,
-                restored,
-                restorePoint,
-                legacyTableId,
-                undeletionCount);
+        return TableHistoryBuilder.builder(this)
+                .settingsVersion(settingsVersion + 1)
+                .build();
     }
 
     public TableHistory withActivationMillis(long clusterMillis) {
-        return new TableHistory(
-                clusterMillis,
-                activationSignedSeconds,
-                settingsVersion,
-                restored,
-                restorePoint,
-                legacyTableId,
-                undeletionCount);
+        return TableHistoryBuilder.builder(this).activationMillis(clusterMillis).build();
     }
 
     /** Records that the table gets its name at {@code clusterMillis}. */
     public TableHistory withActivation(long clusterMillis, long signedSeconds, RestorePoint newRestorePoint) {
-        return new TableHistory(
-                clusterMillis,
-                Math.max(0, signedSeconds),
-                settingsVersion,
-                restored,
-                newRestorePoint,
-                legacyTableId,
-                undeletionCount);
+        return TableHistoryBuilder.builder(this)
+                .activationMillis(clusterMillis)
+                .activationSignedSeconds(Math.max(0, signedSeconds))
+                .restorePoint(newRestorePoint)
+                .build();
     }
 
     /** Returns the time from {@code clusterMillis} until the clock that dated the activation must show a later date. */
@@ -62,24 +50,12 @@ public record TableHistory(
     }
 
     public TableHistory withLegacyTableId(int id) {
-        return new TableHistory(
-                activationMillis,
-                activationSignedSeconds,
-                settingsVersion,
-                restored,
-                restorePoint,
-                id,
-                undeletionCount);
+        return TableHistoryBuilder.builder(this).legacyTableId(id).build();
     }
 
     public TableHistory withUndeletion() {
-        return new TableHistory(
-                activationMillis,
-                activationSignedSeconds,
-                settingsVersion,
-                restored,
-                restorePoint,
-                legacyTableId,
-                undeletionCount + 1);
+        return TableHistoryBuilder.builder(this)
+                .undeletionCount(undeletionCount + 1)
+                .build();
     }
 }

@@ -1,5 +1,6 @@
 package wold.metadata;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.SortedMap;
@@ -18,6 +19,7 @@ import wold.routing.Topology;
  * @param tables by name
  * @param accessKeys by id
  */
+@RecordBuilder
 public record ClusterMap(
         long clusterId,
         long version,
@@ -58,212 +60,65 @@ public record ClusterMap(
     }
 
     public ClusterMap withVersion(long newVersion) {
-        return new ClusterMap(
-                clusterId,
-                newVersion,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this).version(newVersion).build();
     }
 
     public ClusterMap withMinNextTableId(int minId) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                Math.max(nextTableId, minId),
-                tables,
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this)
+                .nextTableId(Math.max(nextTableId, minId))
+                .build();
     }
 
     public ClusterMap withTopology(Topology newTopology) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                newTopology,
-                nextTableId,
-                tables,
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this).topology(newTopology).build();
     }
 
     public ClusterMap withTable(TableDefinition table) {
         int newNextTableId = Math.max(nextTableId, Collections.max(table.listStorageIds()) + 1);
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                newNextTableId,
-                copyWith(tables, table.name(), table),
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this)
+                .nextTableId(newNextTableId)
+                .tables(copyWith(tables, table.name(), table))
+                .build();
     }
 
     public ClusterMap withoutTable(String name) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                copyWithout(tables, name),
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this).tables(copyWithout(tables, name)).build();
     }
 
     public ClusterMap withAccessKey(AccessKey key) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                copyWith(accessKeys, key.id(), key),
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this)
+                .accessKeys(copyWith(accessKeys, key.id(), key))
+                .build();
     }
 
     public ClusterMap withoutAccessKey(String id) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                copyWithout(accessKeys, id),
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this)
+                .accessKeys(copyWithout(accessKeys, id))
+                .build();
     }
 
     ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                deletedTables,
-                newCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this).executedCalls(newCalls).build();
     }
 
     public ClusterMap withTableDeletions(TableDeletions newDeletions) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                newDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this).tableDeletions(newDeletions).build();
     }
 
     public ClusterMap withDeletedTables(DeletedTables newTables) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                newTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this).deletedTables(newTables).build();
     }
 
     public ClusterMap withStreams(Streams newStreams) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                newStreams,
-                versions,
-                settings);
+        return ClusterMapBuilder.builder(this).streams(newStreams).build();
     }
 
     public ClusterMap withVersions(ClusterVersions newVersions) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                newVersions,
-                settings);
+        return ClusterMapBuilder.builder(this).versions(newVersions).build();
     }
 
     public ClusterMap withSettings(ClusterSettings newSettings) {
-        return new ClusterMap(
-                clusterId,
-                version,
-                topology,
-                nextTableId,
-                tables,
-                accessKeys,
-                deletedTables,
-                executedCalls,
-                tableDeletions,
-                streams,
-                versions,
-                newSettings);
+        return ClusterMapBuilder.builder(this).settings(newSettings).build();
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

@@ -1,5 +1,6 @@
 package wold.storage.environment;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  *     operator has verified that the disk is current (journal/write-ahead-log.md)
  * @param maxReplayBytes how much log the heap can replay; a start that lowers it below the size of the log is refused
  */
+@RecordBuilder
 public record StorageSettings(
         long memoryBytes,
         long checkpointLogBytes,
@@ -66,40 +68,19 @@ public record StorageSettings(
     }
 
     public StorageSettings withMemoryBytes(long newMemoryBytes) {
-        return new StorageSettings(
-                newMemoryBytes,
-                checkpointLogBytes,
-                checkpointIntervalNanos,
-                maxSegmentBytes,
-                logBlockBytes,
-                reserveBytes,
-                trustDisk,
-                maxReplayBytes);
+        return StorageSettingsBuilder.builder(this).memoryBytes(newMemoryBytes).build();
     }
 
     /** Also lowers {@code checkpointLogBytes}, since the log grows on during a checkpoint. */
     public StorageSettings withMaxReplayBytes(long newMaxReplayBytes) {
-        return new StorageSettings(
-                memoryBytes,
-                Math.min(checkpointLogBytes, newMaxReplayBytes / 3 * 2),
-                checkpointIntervalNanos,
-                maxSegmentBytes,
-                logBlockBytes,
-                reserveBytes,
-                trustDisk,
-                newMaxReplayBytes);
+        return StorageSettingsBuilder.builder(this)
+                .checkpointLogBytes(Math.min(checkpointLogBytes, newMaxReplayBytes / 3 * 2))
+                .maxReplayBytes(newMaxReplayBytes)
+                .build();
     }
 
     public StorageSettings withTrustDisk(boolean newTrustDisk) {
-        return new StorageSettings(
-                memoryBytes,
-                checkpointLogBytes,
-                checkpointIntervalNanos,
-                maxSegmentBytes,
-                logBlockBytes,
-                reserveBytes,
-                newTrustDisk,
-                maxReplayBytes);
+        return StorageSettingsBuilder.builder(this).trustDisk(newTrustDisk).build();
     }
 
     /** Returns the size from which a checkpoint's records go to the log as a batch of their own. */

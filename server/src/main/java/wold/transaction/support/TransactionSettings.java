@@ -1,5 +1,6 @@
 package wold.transaction.support;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.concurrent.TimeUnit;
 import wold.time.RetentionPolicy;
 
@@ -16,6 +17,7 @@ import wold.time.RetentionPolicy;
  * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
  * @param maxRequestBytes for the whole node, the size from which the {@link RequestMemory} budgets follow
  */
+@RecordBuilder
 public record TransactionSettings(
         long tokenRetentionMillis,
         int clientTimeoutMillis,
@@ -58,50 +60,28 @@ public record TransactionSettings(
         int newResendMillis = Math.min(2 * roundTripMillis, requestTimeoutMillis / 2);
         return newResendMillis <= resendMillis
                 ? this
-                : new TransactionSettings(
-                        tokenRetentionMillis,
-                        clientTimeoutMillis,
-                        requestTimeoutMillis,
-                        newResendMillis,
-                        voteTimeoutMillis * newResendMillis / resendMillis,
-                        markWaitMillis,
-                        maxLedgerBytes,
-                        maxRequestBytes);
+                : TransactionSettingsBuilder.builder(this)
+                        .resendMillis(newResendMillis)
+                        .voteTimeoutMillis(voteTimeoutMillis * newResendMillis / resendMillis)
+                        .build();
     }
 
     public TransactionSettings withTokenRetentionMillis(long newTokenRetentionMillis) {
-        return new TransactionSettings(
-                newTokenRetentionMillis,
-                clientTimeoutMillis,
-                requestTimeoutMillis,
-                resendMillis,
-                voteTimeoutMillis,
-                markWaitMillis,
-                maxLedgerBytes,
-                maxRequestBytes);
+        return TransactionSettingsBuilder.builder(this)
+                .tokenRetentionMillis(newTokenRetentionMillis)
+                .build();
     }
 
     public TransactionSettings withClientTimeoutMillis(int millis) {
-        return new TransactionSettings(
-                tokenRetentionMillis,
-                millis,
-                requestTimeoutMillis,
-                resendMillis,
-                voteTimeoutMillis,
-                markWaitMillis,
-                maxLedgerBytes,
-                maxRequestBytes);
+        return TransactionSettingsBuilder.builder(this)
+                .clientTimeoutMillis(millis)
+                .build();
     }
 
     public TransactionSettings withMemoryLimits(long newMaxLedgerBytes, long newMaxRequestBytes) {
-        return new TransactionSettings(
-                tokenRetentionMillis,
-                clientTimeoutMillis,
-                requestTimeoutMillis,
-                resendMillis,
-                voteTimeoutMillis,
-                markWaitMillis,
-                newMaxLedgerBytes,
-                newMaxRequestBytes);
+        return TransactionSettingsBuilder.builder(this)
+                .maxLedgerBytes(newMaxLedgerBytes)
+                .maxRequestBytes(newMaxRequestBytes)
+                .build();
     }
 }

@@ -1,5 +1,6 @@
 package wold.tools.cluster;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import wold.node.NodeIdentity;
 import wold.node.config.Resources;
 
@@ -8,6 +9,7 @@ import wold.node.config.Resources;
  *
  * @param nodesPerSite {@link #AUTOMATIC} or positive, like {@code loopCount} and {@code memoryMib}, which are per node
  */
+@RecordBuilder
 public record LocalClusterOptions(
         int nodesPerSite,
         NetworkProfile profile,
@@ -37,38 +39,35 @@ public record LocalClusterOptions(
     private static final int MAX_AUTOMATIC_SITE_MEMORY_MIB = 16 << 10;
 
     public LocalClusterOptions withNodesPerSite(int newNodesPerSite) {
-        return new LocalClusterOptions(
-                newNodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, replicaCount, tls);
+        return LocalClusterOptionsBuilder.builder(this)
+                .nodesPerSite(newNodesPerSite)
+                .build();
     }
 
     public LocalClusterOptions withProfile(NetworkProfile newProfile) {
-        return new LocalClusterOptions(
-                nodesPerSite, newProfile, basePort, loopCount, memoryMib, shardCount, replicaCount, tls);
+        return LocalClusterOptionsBuilder.builder(this).profile(newProfile).build();
     }
 
     public LocalClusterOptions withBasePort(int newBasePort) {
-        return new LocalClusterOptions(
-                nodesPerSite, profile, newBasePort, loopCount, memoryMib, shardCount, replicaCount, tls);
+        return LocalClusterOptionsBuilder.builder(this).basePort(newBasePort).build();
     }
 
     public LocalClusterOptions withLoopCount(int newLoopCount) {
-        return new LocalClusterOptions(
-                nodesPerSite, profile, basePort, newLoopCount, memoryMib, shardCount, replicaCount, tls);
+        return LocalClusterOptionsBuilder.builder(this).loopCount(newLoopCount).build();
     }
 
     public LocalClusterOptions withMemoryMib(int newMemoryMib) {
-        return new LocalClusterOptions(
-                nodesPerSite, profile, basePort, loopCount, newMemoryMib, shardCount, replicaCount, tls);
+        return LocalClusterOptionsBuilder.builder(this).memoryMib(newMemoryMib).build();
     }
 
     public LocalClusterOptions withShardCount(int newShardCount) {
-        return new LocalClusterOptions(
-                nodesPerSite, profile, basePort, loopCount, memoryMib, newShardCount, replicaCount, tls);
+        return LocalClusterOptionsBuilder.builder(this)
+                .shardCount(newShardCount)
+                .build();
     }
 
     public LocalClusterOptions withTls(boolean newTls) {
-        return new LocalClusterOptions(
-                nodesPerSite, profile, basePort, loopCount, memoryMib, shardCount, replicaCount, newTls);
+        return LocalClusterOptionsBuilder.builder(this).tls(newTls).build();
     }
 
     int computeNodesPerSite() {
