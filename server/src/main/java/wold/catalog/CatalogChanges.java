@@ -11,13 +11,13 @@ import wold.item.TableDefinition;
 import wold.item.TableDefinition.State;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
-import wold.metadata.ControlContext;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapChange.Outcome;
 import wold.metadata.MapStatus;
 import wold.metadata.Requester;
 import wold.metadata.TablePublication;
 import wold.metadata.TableUpdate;
+import wold.metadata.distribution.ControlContext;
 
 /** The rules for changing tables and access keys, as functions of the map, for one request at {@code clusterMillis}. */
 public record CatalogChanges(

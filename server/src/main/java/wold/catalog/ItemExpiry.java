@@ -25,7 +25,7 @@ import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.item.Value;
 import wold.item.ValueType;
-import wold.metadata.ControlContext;
+import wold.metadata.distribution.ControlContext;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.time.RetentionPolicy;

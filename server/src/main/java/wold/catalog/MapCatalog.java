@@ -14,18 +14,18 @@ import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableHistory;
 import wold.metadata.AccessKey;
-import wold.metadata.CoalescingQueue;
-import wold.metadata.ControlContext;
 import wold.metadata.DeletedTables;
-import wold.metadata.MapCache;
 import wold.metadata.MapCommand;
 import wold.metadata.MapResult;
 import wold.metadata.MapStatus;
-import wold.metadata.MetadataClient;
 import wold.metadata.Requester;
 import wold.metadata.Streams;
 import wold.metadata.TablePublication;
 import wold.metadata.TableUpdate;
+import wold.metadata.distribution.CoalescingQueue;
+import wold.metadata.distribution.ControlContext;
+import wold.metadata.distribution.MapCache;
+import wold.metadata.distribution.MetadataClient;
 import wold.transaction.client.Database;
 
 /** The catalog as changes of the cluster map. */

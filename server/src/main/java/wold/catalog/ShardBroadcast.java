@@ -6,8 +6,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import wold.item.ShardRanges;
-import wold.metadata.ControlContext;
 import wold.metadata.MapStatus;
+import wold.metadata.distribution.ControlContext;
 import wold.transaction.protocol.Result;
 
 /** Commits an idempotent request on every data shard. Answers UNAVAILABLE if no shard answers for the update timeout. */

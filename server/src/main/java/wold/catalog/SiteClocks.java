@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import wold.metadata.ControlContext;
+import wold.metadata.distribution.ControlContext;
 import wold.routing.NodeEntry;
 import wold.runtime.PeerStatus;
 import wold.runtime.PeerStatus.WallReading;

@@ -7,10 +7,10 @@ import org.slf4j.LoggerFactory;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.metadata.ClusterMap;
-import wold.metadata.ControlContext;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapChange.Outcome;
-import wold.metadata.MapWriter;
+import wold.metadata.distribution.ControlContext;
+import wold.metadata.distribution.MapWriter;
 
 /** The controller's work on tables: it ends the retention of deleted tables, and finishes interrupted transitions. */
 public final class TableMaintenance {

@@ -10,12 +10,12 @@ import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.State;
 import wold.metadata.ClusterMap;
-import wold.metadata.CoalescingQueue;
-import wold.metadata.ControlContext;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
-import wold.metadata.MetadataClient;
+import wold.metadata.distribution.CoalescingQueue;
+import wold.metadata.distribution.ControlContext;
+import wold.metadata.distribution.MetadataClient;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.Result;
 

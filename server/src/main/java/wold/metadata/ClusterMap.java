@@ -97,7 +97,7 @@ public record ClusterMap(
                 .build();
     }
 
-    ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
+    public ClusterMap withExecutedCalls(ExecutedCalls newCalls) {
         return ClusterMapBuilder.builder(this).executedCalls(newCalls).build();
     }
 

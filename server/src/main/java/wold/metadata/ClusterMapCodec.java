@@ -59,10 +59,10 @@ public final class ClusterMapCodec {
     private ClusterMapCodec() {}
 
     /** The members of a topology, and their encoding. */
-    record MemberList(List<Member> members, byte[] encoded) {
+    public record MemberList(List<Member> members, byte[] encoded) {
         static final MemberList EMPTY = new MemberList(List.of(), new byte[0]);
 
-        static MemberList createFrom(Topology topology) {
+        public static MemberList createFrom(Topology topology) {
             List<Member> members =
                     topology.getNodes().stream().map(NodeEntry::member).toList();
             ByteWriter writer = new ByteWriter(4096);
@@ -72,7 +72,7 @@ public final class ClusterMapCodec {
 
         /** Compares references, which {@link #decode} preserves. */
         @SuppressWarnings("ReferenceEquality")
-        boolean isUsedBy(Topology topology) {
+        public boolean isUsedBy(Topology topology) {
             return !members.isEmpty() && topology.getNodes().getFirst().member() == members.getFirst();
         }
     }
@@ -107,7 +107,7 @@ public final class ClusterMapCodec {
     }
 
     /** Returns whether a release before 0.3.0, which did not fence revoked keys, wrote {@code encoded}. */
-    static boolean hasEarlierFormat(byte[] encoded) {
+    public static boolean hasEarlierFormat(byte[] encoded) {
         return MapSections.decompressSections(encoded)[0] < 3;
     }
 
@@ -116,7 +116,7 @@ public final class ClusterMapCodec {
     }
 
     /** Reuses {@code known} if the map has those members. Decoding thousands would stall a loop at every version. */
-    static ClusterMap decode(byte[] encoded, MemberList known) {
+    public static ClusterMap decode(byte[] encoded, MemberList known) {
         ByteReader reader = new ByteReader(MapSections.decompressSections(encoded));
         int formatVersion = reader.readByte();
         if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {

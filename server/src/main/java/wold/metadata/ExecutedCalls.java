@@ -28,7 +28,7 @@ public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests)
     record Entry(long callId, long signedSeconds, boolean isFirstAttempt) {}
 
     /** A second first attempt, with a later date, is a new call of a client that repeats its invocation ids. */
-    boolean containsCall(Requester requester) {
+    public boolean containsCall(Requester requester) {
         return entries.stream()
                 .anyMatch(entry -> entry.callId() == requester.callId()
                         && !(entry.isFirstAttempt()
@@ -37,7 +37,7 @@ public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests)
     }
 
     /** Only the count evicts a call, since the date of {@code requester} can be wrong by any amount. */
-    ExecutedCalls withCall(Requester requester) {
+    public ExecutedCalls withCall(Requester requester) {
         if (requester.callId() == Requester.NO_CALL_ID) {
             return this;
         }
@@ -53,7 +53,7 @@ public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests)
 
     /** Returns null unless the request was executed. The result is UNAVAILABLE if its table has changed since. */
     @Nullable
-    MapResult findResult(long requestId, ClusterMap map, long clusterMillis) {
+    public MapResult findResult(long requestId, ClusterMap map, long clusterMillis) {
         ExecutedRequest request = requests.stream()
                 .filter(candidate -> candidate.id() == requestId)
                 .findFirst()
@@ -72,7 +72,7 @@ public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests)
                 : new MapResult(request.status(), clusterMillis, table);
     }
 
-    ExecutedCalls withRequest(long requestId, long arrivalMillis, MapResult result) {
+    public ExecutedCalls withRequest(long requestId, long arrivalMillis, MapResult result) {
         TableDefinition table = result.table();
         var added = new ExecutedRequest(
                 requestId,

@@ -21,7 +21,7 @@ import wold.item.StreamView;
 import wold.item.TableDefinition;
 
 /** The encoding of a {@link MapRequest} and of a {@link MapResult}. Neither is stored. */
-final class MapCommandCodec {
+public final class MapCommandCodec {
     private enum CommandType {
         RECORD_CALL,
         CREATE_TABLE,
@@ -60,7 +60,7 @@ final class MapCommandCodec {
 
     private MapCommandCodec() {}
 
-    static byte[] encodeRequest(MapRequest request) {
+    public static byte[] encodeRequest(MapRequest request) {
         ByteWriter writer = new ByteWriter(256).writeLong(request.id());
         writeNullable(writer, request.requester(), (target, requester) -> {
             ClusterMapCodec.writeAccessKey(target, requester.accessKey());
@@ -74,7 +74,7 @@ final class MapCommandCodec {
         return writer.toByteArray();
     }
 
-    static MapRequest decodeRequest(byte[] encoded) {
+    public static MapRequest decodeRequest(byte[] encoded) {
         var reader = new ByteReader(encoded);
         return new MapRequest(
                 reader.readLong(),
@@ -90,12 +90,12 @@ final class MapCommandCodec {
                 readList(reader, ByteReader::readLong));
     }
 
-    static void writeResult(ByteWriter writer, MapResult result) {
+    public static void writeResult(ByteWriter writer, MapResult result) {
         writeEnum(writer, result.status());
         writeNullable(writer.writeLong(result.clusterMillis()), result.table(), ClusterMapCodec::writeTable);
     }
 
-    static MapResult readResult(ByteReader reader) {
+    public static MapResult readResult(ByteReader reader) {
         return new MapResult(
                 reader.readEnum(MapStatus.values()),
                 reader.readLong(),

@@ -11,5 +11,5 @@ import wold.item.TableDefinition;
  */
 public record MapResult(
         MapStatus status, long clusterMillis, @Nullable TableDefinition table) {
-    static final MapResult UNAVAILABLE = new MapResult(MapStatus.UNAVAILABLE, 0, null);
+    public static final MapResult UNAVAILABLE = new MapResult(MapStatus.UNAVAILABLE, 0, null);
 }

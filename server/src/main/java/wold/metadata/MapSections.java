@@ -54,7 +54,7 @@ public record MapSections(List<byte[]> sections, List<Long> hashes) {
                         .toList());
     }
 
-    static MapSections readFrom(ByteReader reader) {
+    public static MapSections readFrom(ByteReader reader) {
         var result = new MapSections(
                 ClusterMapCodec.readList(reader, ByteReader::readBytes),
                 ClusterMapCodec.readList(reader, ByteReader::readLong));

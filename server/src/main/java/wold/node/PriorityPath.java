@@ -3,7 +3,7 @@ package wold.node;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import wold.codec.ByteReader;
-import wold.metadata.MapCache;
+import wold.metadata.distribution.MapCache;
 import wold.raft.RaftHost;
 import wold.routing.Topology;
 import wold.runtime.Outbox;

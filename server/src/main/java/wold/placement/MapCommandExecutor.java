@@ -8,11 +8,11 @@ import wold.catalog.GlobalIndexChanges;
 import wold.catalog.StreamChanges;
 import wold.metadata.ClusterMap;
 import wold.metadata.ClusterVersions;
-import wold.metadata.ControlContext;
 import wold.metadata.MapChange.Outcome;
 import wold.metadata.MapCommand;
 import wold.metadata.MapRequest;
 import wold.metadata.Streams;
+import wold.metadata.distribution.ControlContext;
 
 /** Passes each {@link MapCommand} to its rule. */
 record MapCommandExecutor(ControlContext context, LongSupplier clusterMillis, IntPredicate canHoldNewGroup) {

@@ -101,8 +101,8 @@ class AccessLogTest {
 
     @Test
     void omitsASecretThatIsSentAsTheKeyId() throws IOException {
-        server.signer = new RequestSigner(
-                GatewayFixture.ROOT_KEY.secret(), GatewayFixture.ROOT_KEY.id(), GatewayFixture.REGION);
+        String accessKeyId = GatewayFixture.ROOT_KEY.secret();
+        server.signer = new RequestSigner(accessKeyId, "unused-secret", GatewayFixture.REGION);
         sendRequest("GetItem", GET_ACCOUNT);
 
         assertThat(readLines())

@@ -17,8 +17,8 @@ import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapStatus;
-import wold.metadata.MetadataClient;
 import wold.metadata.TablePublication;
+import wold.metadata.distribution.MetadataClient;
 import wold.routing.Topologies;
 import wold.transaction.protocol.ItemChange;
 

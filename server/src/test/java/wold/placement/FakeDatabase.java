@@ -19,7 +19,7 @@ import wold.expression.Evaluation;
 import wold.expression.WriteEvaluator;
 import wold.item.Digest;
 import wold.item.IndexSchema;
-import wold.metadata.MapCommandServer;
+import wold.metadata.distribution.MapCommandServer;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.transaction.changelog.StreamShards;

@@ -19,7 +19,7 @@ import wold.metadata.ClusterMap;
 import wold.metadata.ClusterMapCodec;
 import wold.metadata.MapChange;
 import wold.metadata.MapStatus;
-import wold.metadata.MetadataClient;
+import wold.metadata.distribution.MetadataClient;
 import wold.routing.Topologies;
 import wold.routing.Topology;
 

@@ -18,10 +18,10 @@ import wold.crypto.RecordCipher;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
 import wold.metadata.ClusterMapCodec;
-import wold.metadata.MapCache;
-import wold.metadata.MapFiles;
 import wold.metadata.MapSections;
 import wold.metadata.MapStatus;
+import wold.metadata.distribution.MapCache;
+import wold.metadata.distribution.MapFiles;
 import wold.routing.Topologies;
 
 class RevokedKeyTest {

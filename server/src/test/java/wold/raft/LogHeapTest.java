@@ -24,10 +24,10 @@ class LogHeapTest {
 
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
             cluster.getNode(nodeId).start();
-            var groups = (RaftGroup[]) ReflectionSupport.tryToReadFieldValue(
-                            RaftHost.class.getDeclaredField("groupsByShard"), cluster.getNode(nodeId).host)
+            var loop = (RaftLoop) ReflectionSupport.tryToReadFieldValue(
+                            RaftHost.class.getDeclaredField("loop"), cluster.getNode(nodeId).host)
                     .get();
-            RaftLog log = groups[0].log;
+            RaftLog log = loop.groupsByShard[0].log;
             assertThat(log.getByteCount(log.getBaseIndex(), log.getLastIndex())).isGreaterThan(20 * MAX_LOG_BYTES);
             assertThat(log.prefetchArrays()).isLessThan(2 * MAX_LOG_BYTES);
         }

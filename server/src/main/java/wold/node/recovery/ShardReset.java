@@ -11,7 +11,7 @@ import wold.item.TableDefinition;
 import wold.ledger.RecordOrigin;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
-import wold.metadata.MetadataClient;
+import wold.metadata.distribution.MetadataClient;
 import wold.placement.MapReset;
 import wold.raft.RaftHost;
 import wold.raft.recovery.ResetOrder;

@@ -19,8 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 import wold.routing.NodeEntry;
 
 /** Real node processes, with TLS. */
-class LocalClusterTest {
-    static final LocalClusterOptions OPTIONS = LocalClusterOptions.DEFAULT
+public class LocalClusterTest {
+    public static final LocalClusterOptions OPTIONS = LocalClusterOptions.DEFAULT
             .withNodesPerSite(1)
             .withLoopCount(2)
             .withMemoryMib(512)
@@ -150,7 +150,7 @@ class LocalClusterTest {
         }
     }
 
-    static void waitForStatus(LocalCluster cluster, Predicate<ClusterStatus> isExpected) {
+    public static void waitForStatus(LocalCluster cluster, Predicate<ClusterStatus> isExpected) {
         try (AdminClient client = new AdminClient(cluster.getClusterFile())) {
             assertThat(Polling.waitUntil(
                             Duration.ofMinutes(1),

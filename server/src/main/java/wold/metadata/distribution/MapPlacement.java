@@ -1,4 +1,4 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
 import wold.item.ShardSplit;
 import wold.raft.ShardPlacement;

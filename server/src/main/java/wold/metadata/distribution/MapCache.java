@@ -1,7 +1,12 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import wold.metadata.ClusterMap;
+import wold.metadata.ClusterMapCodec;
+import wold.metadata.ControlMessage;
+import wold.metadata.MapSections;
+import wold.metadata.Seed;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.runtime.Invariants;

@@ -1,4 +1,4 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -14,6 +14,15 @@ import wold.item.Items;
 import wold.item.KeyLayout;
 import wold.item.KeySchema;
 import wold.item.TableDefinition;
+import wold.metadata.ClusterMap;
+import wold.metadata.ClusterMapCodec;
+import wold.metadata.MapCommand;
+import wold.metadata.MapCommandCodec;
+import wold.metadata.MapRequest;
+import wold.metadata.MapResult;
+import wold.metadata.MapSections;
+import wold.metadata.MapStatus;
+import wold.metadata.Requester;
 import wold.runtime.Invariants;
 import wold.transaction.client.Database;
 import wold.transaction.protocol.ItemChange;

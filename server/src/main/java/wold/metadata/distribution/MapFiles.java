@@ -1,4 +1,4 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,6 +13,9 @@ import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
 import wold.crypto.RecordCipher;
 import wold.item.Digest;
+import wold.metadata.AccessKey;
+import wold.metadata.ClusterMap;
+import wold.metadata.ClusterMapCodec;
 import wold.runtime.Disk;
 import wold.runtime.StorageException;
 

@@ -1,9 +1,9 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
-import static wold.metadata.MetadataClient.KEY;
-import static wold.metadata.MetadataClient.MAX_RETRY_DELAY_NANOS;
-import static wold.metadata.MetadataClient.SCHEMA;
-import static wold.metadata.MetadataClient.encodeItem;
+import static wold.metadata.distribution.MetadataClient.KEY;
+import static wold.metadata.distribution.MetadataClient.MAX_RETRY_DELAY_NANOS;
+import static wold.metadata.distribution.MetadataClient.SCHEMA;
+import static wold.metadata.distribution.MetadataClient.encodeItem;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +19,15 @@ import wold.expression.WriteAction;
 import wold.item.Digest;
 import wold.item.Items;
 import wold.item.TableDefinition;
+import wold.metadata.ClusterMap;
+import wold.metadata.ClusterMapCodec;
+import wold.metadata.ExecutedCalls;
+import wold.metadata.MapChange;
+import wold.metadata.MapCommand;
+import wold.metadata.MapRequest;
+import wold.metadata.MapResult;
+import wold.metadata.MapStatus;
+import wold.metadata.Requester;
 import wold.runtime.Generations;
 import wold.time.ClusterClock;
 import wold.transaction.client.Database;

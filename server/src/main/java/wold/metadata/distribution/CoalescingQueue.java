@@ -1,8 +1,9 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import wold.metadata.MapStatus;
 
 /** Runs an operation once at a time. The callers that arrive during one run share the next. */
 public final class CoalescingQueue {

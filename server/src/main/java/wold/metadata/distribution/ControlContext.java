@@ -1,5 +1,8 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
+import wold.metadata.ClusterMap;
+import wold.metadata.ControlMessage;
+import wold.metadata.PlacementSettings;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.runtime.LoopContext;

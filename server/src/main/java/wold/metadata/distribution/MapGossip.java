@@ -1,8 +1,9 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import wold.metadata.ClusterMap;
 import wold.metadata.ControlMessage.EncodedMap;
 import wold.metadata.ControlMessage.MapVersion;
 import wold.routing.Member;

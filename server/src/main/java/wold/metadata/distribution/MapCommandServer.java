@@ -1,4 +1,4 @@
-package wold.metadata;
+package wold.metadata.distribution;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,6 +7,10 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import wold.codec.ByteWriter;
+import wold.metadata.ClusterMap;
+import wold.metadata.MapChange;
+import wold.metadata.MapCommandCodec;
+import wold.metadata.MapRequest;
 
 /** Passes each command to the {@link MapWriter} once, and answers every transmission with the sections that its sender lacks. */
 public final class MapCommandServer {

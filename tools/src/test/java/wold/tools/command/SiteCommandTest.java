@@ -1,4 +1,4 @@
-package wold.tools.cluster;
+package wold.tools.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +14,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wold.tools.Main;
+import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.ClusterStatus;
+import wold.tools.cluster.FreePorts;
+import wold.tools.cluster.LocalCluster;
+import wold.tools.cluster.LocalClusterTest;
+import wold.tools.cluster.Polling;
 
 class SiteCommandTest {
     private final StringWriter errors = new StringWriter();

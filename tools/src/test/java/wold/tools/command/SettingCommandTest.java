@@ -1,4 +1,4 @@
-package wold.tools.cluster;
+package wold.tools.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wold.node.monitoring.NodeReport;
 import wold.tools.Main;
+import wold.tools.cluster.AdminClient;
+import wold.tools.cluster.ClusterStatus;
+import wold.tools.cluster.FreePorts;
+import wold.tools.cluster.LocalCluster;
+import wold.tools.cluster.LocalClusterTest;
+import wold.tools.cluster.Polling;
 
 class SettingCommandTest {
     private final StringWriter errors = new StringWriter();
