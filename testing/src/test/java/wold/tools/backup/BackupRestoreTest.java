@@ -79,12 +79,15 @@ class BackupRestoreTest extends BackupTestBase {
     }
 
     @Test
-    void rebuildsLocalIndexes() {
+    void rebuildsLocalAndGlobalIndexes() {
         client.callCluster("CreateTable", JsonFiles.MAPPER.readValue("""
         {"TableName":"indexed",
          "KeySchema":[{"AttributeName":"p","KeyType":"HASH"},{"AttributeName":"s","KeyType":"RANGE"}],
          "AttributeDefinitions":[{"AttributeName":"p","AttributeType":"N"},
-           {"AttributeName":"s","AttributeType":"N"},{"AttributeName":"i","AttributeType":"N"}],
+           {"AttributeName":"s","AttributeType":"N"},{"AttributeName":"i","AttributeType":"N"},
+           {"AttributeName":"b","AttributeType":"N"}],
+         "GlobalSecondaryIndexes":[{"IndexName":"by-b","Unique":true,
+           "KeySchema":[{"AttributeName":"b","KeyType":"HASH"}],"Projection":{"ProjectionType":"KEYS_ONLY"}}],
          "LocalSecondaryIndexes":[{"IndexName":"by-i",
            "KeySchema":[{"AttributeName":"p","KeyType":"HASH"},{"AttributeName":"i","KeyType":"RANGE"}],
            "Projection":{"ProjectionType":"INCLUDE","NonKeyAttributes":["a"]}}]}
@@ -102,6 +105,14 @@ class BackupRestoreTest extends BackupTestBase {
                         .at("/Items/0")
                         .propertyNames())
                 .containsExactlyInAnyOrder("p", "s", "i", "a");
+        assertThat(client.callCluster("Scan", Map.of("TableName", "indexed_copy", "IndexName", "by-b"))
+                        .at("/Items/0")
+                        .propertyNames())
+                .containsExactlyInAnyOrder("p", "s", "b");
+        assertThat(client.callCluster("DescribeTable", Map.of("TableName", "indexed_copy"))
+                        .findValue("Unique")
+                        .asBoolean())
+                .isTrue();
     }
 
     @Test

@@ -75,16 +75,12 @@ final class Restore {
         // committed.
         var _ = cluster.callOperation("FenceShards", Map.of());
         String rate = loadFiles(tasks, throttle);
-        for (Target target : targets) {
-            target.export()
-                    .schema()
-                    .buildGlobalIndexes(
-                            cluster, target.state().getStagingTable().name())
-                    .forEach(name -> log.printf(
-                                    "The unique index %s of table %s has failed, because two items share a key.%n",
-                                    name, target.name())
-                            .flush());
-        }
+        targets.forEach(target -> GlobalIndexes.addIndexes(
+                cluster,
+                target.export().schema(),
+                target.state().getStagingTable().name()));
+        targets.forEach(target -> GlobalIndexes.awaitBackfills(
+                cluster, target.state().getStagingTable().name(), log));
         if (options.stagesOnly) {
             var _ = verifyItemCounts(targets, throttle);
             return "Loaded %s into %s. Repeat the command without --stage-only to publish them."

@@ -9,19 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
-import wold.tools.cluster.AdminClient;
-import wold.tools.cluster.CommandException;
 
 /**
  * What a restore needs to create a table.
@@ -50,8 +45,7 @@ public record TableSchema(
         @JsonSetter(nulls = Nulls.SET) @Nullable Integer settingsVersion,
         @JsonSetter(nulls = Nulls.SET) @Nullable Map<String, JsonNode> options) {
     private static final List<String> OPTION_NAMES = List.of("AccessLogEnabled", "InvocationIdRequired", "Tags");
-    private static final String LOCAL_INDEXES = "LocalSecondaryIndexes";
-    private static final String GLOBAL_INDEXES = "GlobalSecondaryIndexes";
+    static final String LOCAL_INDEXES = "LocalSecondaryIndexes";
     private static final String INDEX_CREATIONS = "GlobalSecondaryIndexCreations";
     private static final String NOT_FOUND = "ResourceNotFoundException";
 
@@ -100,8 +94,8 @@ public record TableSchema(
                     "SSESpecification", JsonNodeFactory.instance.objectNode().put("Enabled", true));
         }
         OPTION_NAMES.stream().filter(table::has).forEach(option -> options.put(option, table.get(option)));
-        if (table.has(GLOBAL_INDEXES)) {
-            options.put(INDEX_CREATIONS, extractIndexCreations(table));
+        if (table.has(GlobalIndexes.LIST_NAME)) {
+            options.put(INDEX_CREATIONS, GlobalIndexes.extractRequests(table));
         }
         if (table.has(LOCAL_INDEXES)) {
             table.get(LOCAL_INDEXES)
@@ -112,7 +106,7 @@ public record TableSchema(
     }
 
     /** Returns the throughputs in the description of a table or index, without the members that a request cannot have. */
-    private static Map<String, JsonNode> readThroughputs(JsonNode description) {
+    static Map<String, JsonNode> readThroughputs(JsonNode description) {
         Map<String, JsonNode> throughputs = new HashMap<>();
         description.forEachEntry((member, value) -> {
             if (member.endsWith("Throughput")) {
@@ -122,63 +116,9 @@ public record TableSchema(
         return throughputs;
     }
 
-    /** Returns an UpdateTable request for each global index that is active or being built, and removes the attributes that only those define from {@code table}. */
-    private static ArrayNode extractIndexCreations(JsonNode table) {
-        var attributes = (ArrayNode) table.get("AttributeDefinitions");
-        ArrayNode requests = attributes.arrayNode();
-        for (JsonNode index : table.get(GLOBAL_INDEXES)) {
-            if (List.of("ACTIVE", "CREATING").contains(index.path("IndexStatus").asString())) {
-                ObjectNode creation = ((ObjectNode) index)
-                        .deepCopy()
-                        .retain("IndexName", "KeySchema", "Projection", "Unique")
-                        .setAll(readThroughputs(index));
-                if (creation.at("/ProvisionedThroughput/ReadCapacityUnits").asInt(0) == 0) {
-                    // A table can have become provisioned without its index, but a new index needs capacity units then.
-                    creation.set("ProvisionedThroughput", table.get("ProvisionedThroughput"));
-                }
-                requests.addObject()
-                        .set("AttributeDefinitions", attributes.deepCopy())
-                        .putArray("GlobalSecondaryIndexUpdates")
-                        .addObject()
-                        .set("Create", creation);
-            }
-        }
-        List<JsonNode> usedNames = new ArrayList<>(table.path("KeySchema").findValues("AttributeName"));
-        usedNames.addAll(table.path(LOCAL_INDEXES).findValues("AttributeName"));
-        attributes.removeIf(attribute -> !usedNames.contains(attribute.get("AttributeName")));
-        return requests;
-    }
-
-    /** Adds the global indexes to a loaded table, which can have items that a backfill skips. Returns the names of those that failed. Idempotent. */
-    List<String> buildGlobalIndexes(ClusterClient cluster, String targetName) {
-        if (options == null || !options.containsKey(INDEX_CREATIONS)) {
-            return List.of();
-        }
-        for (JsonNode creation : options.get(INDEX_CREATIONS)) {
-            AdminClient.Response response = cluster.sendRequest(
-                    "UpdateTable", ((ObjectNode) creation).deepCopy().put("TableName", targetName), cluster.getNodes());
-            // An earlier copy of the request, or an earlier run, may have created it.
-            if (!fetchGlobalIndexes(cluster, targetName)
-                    .findValues("IndexName")
-                    .contains(creation.findValue("IndexName"))) {
-                throw new CommandException("cannot add index " + creation.findValue("IndexName") + " to table "
-                        + targetName + ": " + response.describeError());
-            }
-        }
-        while (fetchGlobalIndexes(cluster, targetName).findValue("Backfilling") != null) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
-        }
-        return fetchGlobalIndexes(cluster, targetName)
-                .valueStream()
-                .filter(index -> !index.path("IndexStatus").asString().equals("ACTIVE"))
-                .map(index -> index.path("IndexName").asString())
-                .toList();
-    }
-
-    private static JsonNode fetchGlobalIndexes(ClusterClient cluster, String tableName) {
-        return cluster.callOperation("DescribeTable", Map.of("TableName", tableName))
-                .path("Table")
-                .path(GLOBAL_INDEXES);
+    /** Returns the result of {@link GlobalIndexes#extractRequests}. */
+    Iterable<JsonNode> listIndexCreations() {
+        return options != null && options.containsKey(INDEX_CREATIONS) ? options.get(INDEX_CREATIONS) : List.of();
     }
 
     static List<String> listTableNames(ClusterClient cluster) {
