@@ -156,6 +156,21 @@ class BackfillTest {
     }
 
     @Test
+    void resumesAfterAnUndeletion() {
+        table.putMembers(500);
+        table.startBackfill(false);
+        String tableId = table.sendSuccessfulRequest("DeleteTable", "")
+                .at("/TableDescription/TableId")
+                .asString();
+        scenario.scheduler.runFor(15 * SECOND);
+        table.sendSuccessfulRequest("UndeleteTable", "'TableId':'" + tableId + "'");
+
+        assertThat(table.awaitBackfill().at("/BackfillSummary/IndexedItemCount").asInt())
+                .isEqualTo(500);
+        table.assertIndexMatchesTable();
+    }
+
+    @Test
     void resumesAfterTheLossOfALeader() {
         table.putMembers(500);
         scenario.cluster.faultPoints.armFault(

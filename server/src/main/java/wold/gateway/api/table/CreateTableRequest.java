@@ -54,7 +54,7 @@ public final class CreateTableRequest implements Runnable {
             }
         }
         if (json.hasViolations()) {
-            ValidationException error = json.takeViolations();
+            ValidationException error = json.takeViolations(List.of("globalSecondaryIndexes", "localSecondaryIndexes"));
             if (tableName != null) {
                 call.getContext().tables().parseNameInScope(tableName);
             }
