@@ -1,6 +1,9 @@
 package wold.simulation.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.COORDINATOR_SHARD;
+import static wold.simulation.Scenario.NEIGHBOR_SHARD;
+import static wold.simulation.Scenario.REMOTE_SHARD;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedApi.getErrorType;
@@ -14,15 +17,20 @@ import static wold.simulation.index.MemberTable.formatQuery;
 import static wold.simulation.index.MemberTable.formatTransaction;
 import static wold.simulation.index.MemberTable.formatUpdate;
 
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import wold.item.Items;
+import wold.item.KeySchema;
 import wold.item.TableDefinition;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
+import wold.simulation.SimulatedMachine;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.simulation.fault.SplitDriver;
 
@@ -199,6 +207,87 @@ class BackfillTest {
 
         assertThat(table.awaitBackfill().get("IndexStatus").asString()).isEqualTo("ACTIVE");
         table.assertIndexMatchesTable();
+    }
+
+    @Test
+    void refusesAnOldGatewaysWriteFromTheFirstWriteWithTheIndex() {
+        TableDefinition oldDefinition = table.getDefinition();
+        String key = findKey(COORDINATOR_SHARD);
+        Runnable resumeBackfill = startBackfillOfRemoteShard(false);
+        table.putMember(key, "old");
+        api.staleTables.put("members", oldDefinition);
+        table.putMember(key, "new");
+        resumeBackfill.run();
+
+        table.awaitBackfill();
+        table.assertIndexMatchesTable();
+    }
+
+    @Test
+    void indexesTheVotesThatWerePendingAtItsStart() {
+        Runnable resumeResolution = scenario.dropMessages(Scenario.RESOLVE, Scenario.ORPHAN_QUERY);
+        table.putMembers(50);
+        table.startBackfill(false);
+        scenario.scheduler.runFor(5 * SECOND);
+        resumeResolution.run();
+
+        table.awaitBackfill();
+        assertThat(table.readItems("Scan", INDEX)).hasSize(50);
+    }
+
+    @Test
+    void findsADuplicateWhoseEntryIsStillMarked() {
+        // An index partition hashes like a table's.
+        String email = findKey(COORDINATOR_SHARD);
+        table.putMember(findKey(NEIGHBOR_SHARD), email);
+        Runnable resumeBackfill = startBackfillOfRemoteShard(true);
+        Runnable resumeResolution = scenario.dropMessages(Scenario.RESOLVE, Scenario.ORPHAN_QUERY);
+        table.putMember(findKey(REMOTE_SHARD), email);
+        resumeBackfill.run();
+        scenario.scheduler.runFor(8 * SECOND);
+        resumeResolution.run();
+
+        assertThat(table.awaitBackfill().get("IndexStatus").asString()).isEqualTo("CREATION_FAILED");
+    }
+
+    @Test
+    void appliesAPlainRetryOnceWhileItsAttemptRuns() {
+        table.startBackfill(false);
+        table.awaitBackfill();
+        table.putMember("a", "x");
+        api.invocationId = "call";
+        var responses = List.of(
+                table.startRequest("UpdateItem", formatIncrement("a")),
+                table.startRequest("UpdateItem", formatIncrement("a")));
+        scenario.scheduler.runFor(SECOND);
+
+        assertThat(responses).allMatch(response -> response.getNow(null).isEmpty());
+        assertThat(table.readItems("Scan", "").getFirst().at("/tier/N").asInt()).isOne();
+    }
+
+    /** Keeps the controller's requests from the other node's shards, until the returned action runs. */
+    private Runnable startBackfillOfRemoteShard(boolean isUnique) {
+        SimulatedMachine controller = scenario.getLeader(REMOTE_SHARD);
+        api.fixedLoop = scenario.cluster.listLoops().stream()
+                .filter(loop -> loop.process.equals(
+                        scenario.getLeader(COORDINATOR_SHARD).getProcess()))
+                .findFirst()
+                .orElseThrow();
+        Runnable resume = scenario.cluster.network.addFilter((sender, _, type, _) ->
+                sender.equals(controller) && type == Scenario.CALL ? MessageFilter.DROP : MessageFilter.PASS);
+        table.startBackfill(isUnique);
+        scenario.scheduler.runFor(2 * SECOND);
+        return resume;
+    }
+
+    private String findKey(int shard) {
+        var schema = new KeySchema(table.getDefinition());
+        return IntStream.range(0, 100)
+                .mapToObj(index -> "key-" + index)
+                .filter(key -> scenario.cluster.ranges.getShardOfKey(schema.encodeKey(Items.encode(Map.of("k", key))))
+                        == shard)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void startSplits() {
