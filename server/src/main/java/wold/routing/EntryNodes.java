@@ -26,8 +26,25 @@ final class EntryNodes {
         this.links = links;
     }
 
-    /** Returns {@code preferredId} unless it is suspected and another node is known to be reachable. */
-    int selectHop(int preferredId) {
+    /** Returns {@code preferredId} unless it is suspected or declines to forward, and another node is a better hop. */
+    int selectHop(int preferredId, int destinationId) {
+        if (isUsable(preferredId, destinationId)) {
+            return preferredId;
+        }
+        for (int nodeId : entryIds) {
+            if (isUsable(nodeId, destinationId)) {
+                return nodeId;
+            }
+        }
+        return selectReachableHop(preferredId);
+    }
+
+    private boolean isUsable(int hopId, int destinationId) {
+        return !links.isSuspected().test(hopId)
+                && (hopId == destinationId || !links.declinesForwarding().test(hopId));
+    }
+
+    private int selectReachableHop(int preferredId) {
         if (!links.isSuspected().test(preferredId)) {
             return preferredId;
         }

@@ -106,7 +106,7 @@ public final class ForwardingTable implements Routes {
         EntryPath entryPath = entryPathByNodeId.get(nodeId);
         return entryPath == null
                 ? grid.getNextHop(nodeId)
-                : entryPath.entryNodes().selectHop(entryPath.preferredId());
+                : entryPath.entryNodes().selectHop(entryPath.preferredId(), nodeId);
     }
 
     @Override

@@ -116,6 +116,9 @@ final class SiteGrid {
         if (links.isSuspected().test(relayId)) {
             return Long.MAX_VALUE;
         }
+        if (links.declinesForwarding().test(relayId)) {
+            return Long.MAX_VALUE - 1;
+        }
         long relayDelayNanos = links.delayNanos().applyAsLong(relayId);
         return links.lastSendNanos().applyAsLong(relayId) + (relayDelayNanos > SLOW_DELAY_NANOS ? relayDelayNanos : 0);
     }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class FailureDetector implements PeerStatus {
 
     private long lastTickNanos;
     private long previousElapsedNanos;
+    private volatile BooleanSupplier declinesForwarding = () -> false;
 
     FailureDetector(
             LoopContext context, FrameOutbox.Sink probeSink, TransportSettings settings, ClusterClock clusterClock) {
@@ -72,6 +74,14 @@ final class FailureDetector implements PeerStatus {
     @Override
     public long getRoundTripNanos(int nodeId) {
         return isPeer(nodeId) ? queryMonitor(nodeId).roundTripNanos : 0;
+    }
+
+    void declineForwardingWhile(BooleanSupplier condition) {
+        declinesForwarding = condition;
+    }
+
+    boolean declinesForwarding(int nodeId) {
+        return isPeer(nodeId) && queryMonitor(nodeId).declinesForwarding;
     }
 
     long getDelayNanos(int nodeId) {
@@ -155,14 +165,17 @@ final class FailureDetector implements PeerStatus {
             beginProbe(senderId, PONG)
                     .writeLong(pingIncarnation)
                     .writeLong(pingNanos)
-                    .writeLong(incarnation);
+                    .writeLong(incarnation)
+                    .writeBoolean(declinesForwarding.getAsBoolean());
             outbox.endMessage();
             return;
         }
         long peerIncarnation = body.readLong();
+        boolean peerDeclinesForwarding = body.readBoolean();
         PeerMonitor monitor = monitorByNodeId.get(senderId);
         if (monitor != null && pingIncarnation == incarnation) {
             boolean wasSuspected = monitor.suspected;
+            monitor.declinesForwarding = peerDeclinesForwarding;
             monitor.recordPong(context.clock().getNanos(), pingNanos, peerIncarnation);
             logChange(monitor, wasSuspected, "ping answered");
         }

@@ -33,6 +33,7 @@ final class PeerMonitor {
     volatile boolean dataReceived;
     volatile boolean suspected;
     volatile boolean suspectedByLastHop;
+    volatile boolean declinesForwarding;
     volatile long incarnation;
     volatile long roundTripNanos;
     /** By how much recent round trips exceed the lowest one, or -1 until the first pong since monitoring began. */

@@ -3,6 +3,7 @@ package wold.transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +93,16 @@ public final class Transport implements Network.Receiver {
     /** Returns by how much recent round trips to the node exceed the lowest one, or -1 if that is not known. */
     public long getDelayNanos(int nodeId) {
         return detector.getDelayNanos(nodeId);
+    }
+
+    /** While {@code condition} holds, each pong asks its receiver to forward through other nodes. Loop 0 evaluates it. */
+    public void declineForwardingWhile(BooleanSupplier condition) {
+        detector.declineForwardingWhile(condition);
+    }
+
+    /** Returns whether the node's last pong asked not to forward through it. */
+    public boolean declinesForwarding(int nodeId) {
+        return detector.declinesForwarding(nodeId);
     }
 
     /** Returns whether a priority frame has arrived recently. A hot item's votes follow each other. Any thread may call it. */

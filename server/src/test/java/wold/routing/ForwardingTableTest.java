@@ -20,6 +20,7 @@ class ForwardingTableTest {
     private int lastSendNodeId;
     private int defaultDelayMillis = 10;
     private final Map<Integer, Integer> delayMillisByNodeId = new HashMap<>();
+    private final Set<Integer> decliningIds = new HashSet<>();
     private final Set<Integer> suspectedIds = new HashSet<>();
     private final Map<Integer, ForwardingTable> tableByNodeId = new HashMap<>();
 
@@ -54,6 +55,19 @@ class ForwardingTableTest {
                 }
             }
         }
+    }
+
+    @Test
+    void forwardsThroughADecliningNodeOnlyIfNoOtherEntryNodeIsUsable() {
+        createTables(Topologies.createMembers(4));
+        assertThat(findPath(2, 10)).containsExactly(1, 10);
+        decliningIds.add(1);
+        assertThat(findPath(2, 10)).containsExactly(4, 10);
+        assertThat(findPath(2, 1)).containsExactly(1);
+        assertThat(findPath(5, 1)).containsExactly(4, 1);
+        decliningIds.add(4);
+        suspectedIds.add(7);
+        assertThat(findPath(2, 10)).containsExactly(1, 10);
     }
 
     @Test
@@ -173,6 +187,7 @@ class ForwardingTableTest {
                             clock,
                             new LinkStates(
                                     nodeId -> nodeId != member.id() && suspectedIds.contains(nodeId),
+                                    decliningIds::contains,
                                     nodeId -> nodeId == member.id()
                                             ? 0
                                             : delayMillisByNodeId.getOrDefault(nodeId, defaultDelayMillis) * 1_000_000L,

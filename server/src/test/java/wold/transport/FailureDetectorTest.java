@@ -26,6 +26,16 @@ class FailureDetectorTest {
     }
 
     @Test
+    void learnsFromPongsWhetherThePeerDeclinesForwarding() {
+        for (boolean declinesForwarding : new boolean[] {true, false}) {
+            pair.second.transport.declineForwardingWhile(() -> declinesForwarding);
+            pair.advanceMillis(200, this::assertNeitherSuspects);
+            assertThat(pair.first.transport.declinesForwarding(2)).isEqualTo(declinesForwarding);
+            assertThat(pair.second.transport.declinesForwarding(1)).isFalse();
+        }
+    }
+
+    @Test
     void limitsRoundTripWhoseFirstSampleSpansPause() {
         var monitor = new PeerMonitor(2, TransportSettings.DEFAULT);
         monitor.recordPong(9_000_000_000L, 0, 1);
