@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.routing.Topology;
+import wold.runtime.LeaderEligibility;
 
 /**
  * The load of one loop, or of a node's busiest loop, and what its leaders know about their followers.
@@ -16,7 +17,7 @@ import wold.routing.Topology;
  *     more slowly while work queues for another reason; and falls otherwise
  * @param cpuPercent the share of the time in which it ran
  * @param busyPercent the share of the time in which it ran or was prevented from running
- * @param cpuSharePercent the share of its busy time in which it ran, as the median of the last half second
+ * @param eligibility how well it would serve clients as a leader
  * @param lagMillis how late its recent ticks ran
  * @param admittedPercent the share of first attempts that its gateway admits, by the levels of all nodes
  */
@@ -26,10 +27,11 @@ public record Health(
         int saturatedMillis,
         int cpuPercent,
         int busyPercent,
-        int cpuSharePercent,
+        LeaderEligibility eligibility,
         int lagMillis,
         int admittedPercent) {
-    public static final Health IDLE = new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, 100, 0, 100);
+    public static final Health IDLE =
+            new Health(Collections.nCopies(Topology.SITE_COUNT, 0), 0, 0, 0, 0, LeaderEligibility.ELIGIBLE, 0, 100);
 
     /** The bound of {@code saturatedMillis}. */
     public static final int MAX_SATURATED_MILLIS = 2_750;
@@ -37,37 +39,11 @@ public record Health(
     /** Longer than the backlog of a pause or of a step in the load lasts. */
     private static final int SUSTAINED_SATURATION_MILLIS = 2_500;
 
-    /** By then, a peer whose starvation began at the same time has reported it. */
-    private static final int STARVED_SATURATION_MILLIS = 400;
-
     private static final int NEGLIGIBLE_SATURATION_MILLIS = 250;
     private static final int MIN_CPU_BOUND_PERCENT = 50;
 
-    /** A loop is starved below this percentage of a peer's CPU share, and until it has reached the next one. */
-    private static final int STARVED_SHARE_PERCENT = 65;
-
-    private static final int RECOVERED_SHARE_PERCENT = 75;
-
-    /** Compares with {@code peer}, because nodes that share cores all lose time, and gain nothing from moving leaders. */
-    public boolean isStarved(Health peer, boolean wasStarved) {
-        return 100 * cpuSharePercent
-                < (wasStarved ? RECOVERED_SHARE_PERCENT : STARVED_SHARE_PERCENT) * peer.cpuSharePercent;
-    }
-
-    public boolean isDelayedByStarvation() {
-        return cpuSharePercent < STARVED_SHARE_PERCENT && isSaturated(true);
-    }
-
-    /** Returns whether the new values add a starvation, or its effect on clients, so that they must be reported at once. */
-    public boolean lacksStarvation(long newSaturatedMillis, int newCpuSharePercent) {
-        return newCpuSharePercent < STARVED_SHARE_PERCENT
-                && (cpuSharePercent >= STARVED_SHARE_PERCENT
-                        || (newSaturatedMillis >= STARVED_SATURATION_MILLIS && !isSaturated(true)));
-    }
-
-    /** Unless {@code isStarved}, the saturation must outlast the backlog of a pause or of a step in the load. */
-    public boolean isSaturated(boolean isStarved) {
-        return saturatedMillis >= (isStarved ? STARVED_SATURATION_MILLIS : SUSTAINED_SATURATION_MILLIS);
+    public boolean isSaturated() {
+        return saturatedMillis >= SUSTAINED_SATURATION_MILLIS;
     }
 
     /** Returns whether new work starts without a delay. After a short saturation, neither this nor the former holds. */
@@ -94,7 +70,7 @@ public record Health(
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readVarint(),
-                reader.readVarint(),
+                LeaderEligibility.fromOrdinal(reader.readVarint()),
                 reader.readVarint(),
                 reader.readVarint());
     }
@@ -104,7 +80,7 @@ public record Health(
             writer.writeVarint(unreadyCount);
         }
         writer.writeVarint(leaderCount).writeVarint(saturatedMillis);
-        writer.writeVarint(cpuPercent).writeVarint(busyPercent).writeVarint(cpuSharePercent);
+        writer.writeVarint(cpuPercent).writeVarint(busyPercent).writeVarint(eligibility.ordinal());
         writer.writeVarint(lagMillis).writeVarint(admittedPercent);
     }
 
@@ -117,7 +93,7 @@ public record Health(
                 Math.max(saturatedMillis, other.saturatedMillis),
                 Math.max(cpuPercent, other.cpuPercent),
                 Math.max(busyPercent, other.busyPercent),
-                Math.min(cpuSharePercent, other.cpuSharePercent),
+                eligibility.selectWorse(other.eligibility),
                 Math.max(lagMillis, other.lagMillis),
                 Math.min(admittedPercent, other.admittedPercent));
     }

@@ -38,6 +38,7 @@ import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.ShardRouter;
 import wold.routing.Topology;
+import wold.runtime.LeaderEligibility;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
@@ -217,7 +218,8 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(boolean isQueueing, boolean isRefusing, long lagNanos, int admittedPercent) {
+    public void tick(
+            boolean isQueueing, boolean isRefusing, long lagNanos, int admittedPercent, LeaderEligibility eligibility) {
         ClusterMap map = context.getMap();
         if (map.version() != appliedVersion) {
             appliedVersion = map.version();
@@ -228,7 +230,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             }
         }
         collaborators.router().tick();
-        health.tick(isQueueing, isRefusing, lagNanos, admittedPercent);
+        health.tick(isQueueing, isRefusing, lagNanos, admittedPercent, eligibility);
         context.timers().tick();
         expiry.tick();
     }
@@ -253,12 +255,6 @@ public final class PlacementHost implements MessageHandler, Membership {
                 if (liveness != null) {
                     for (var entry : collected.heartbeatByNodeId().entrySet()) {
                         liveness.recordHeartbeat(entry.getKey(), entry.getValue(), context.getNanos());
-                    }
-                    // Each delay of a starved leader's handover adds to its backlog.
-                    if (controller != null
-                            && collected.heartbeatByNodeId().values().stream()
-                                    .anyMatch(heartbeat -> heartbeat.health().isDelayedByStarvation())) {
-                        controller.runStep();
                     }
                 }
             }

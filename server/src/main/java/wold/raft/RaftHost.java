@@ -13,11 +13,13 @@ import wold.raft.recovery.ResetResult;
 import wold.raft.recovery.RollbackDetector;
 import wold.raft.replication.Peer;
 import wold.runtime.DiskTrust;
+import wold.runtime.LeaderEligibility;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
+import wold.runtime.ResourceMeter;
 
 /** The replicas of one loop. Every method runs on that loop. */
 public final class RaftHost implements LoopStorage.Listener, MessageHandler {
@@ -135,7 +137,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.isDiskFull = loop.storage.getPressure() == LoopStorage.Pressure.DISK_FULL;
         long maxStallNanos = 2 * loop.settings.heartbeatNanos();
         loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > maxStallNanos;
-        loop.hasBlockedDiskOperation = loop.storage.getStallNanos() > maxStallNanos;
+        loop.updateEligibility(loop.storage.getStallNanos() > maxStallNanos);
         pollRollback();
         newGroups.updateBound();
         pollPeers();
@@ -156,10 +158,18 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.syncReports.expireSources();
     }
 
-    /** Reports how late the loop's recent ticks ran on average. While that is long, leaders are slow to move here. */
-    public void recordMeanLoopLag(long nanos) {
-        loop.updateStarvation(nanos);
-        if (nanos > MAX_MEAN_LAG_NANOS) {
+    public void setResourceMeter(ResourceMeter meter) {
+        loop.eligibilityMeter.setResourceMeter(meter);
+    }
+
+    public LeaderEligibility getEligibility() {
+        return loop.eligibility;
+    }
+
+    /** Reports how late the loop's recent ticks ran on average, and whether new work waits for the loop's own resources. */
+    public void recordLoad(long meanLagNanos, boolean isQueueing) {
+        loop.eligibilityMeter.recordLoad(loop.context.clock().getNanos(), meanLagNanos, isQueueing);
+        if (meanLagNanos > MAX_MEAN_LAG_NANOS) {
             loop.recordLag();
         }
     }

@@ -20,6 +20,7 @@ import wold.raft.replication.SnapshotScheduler;
 import wold.raft.replication.SyncReports;
 import wold.raft.replication.UnsyncedPositions;
 import wold.runtime.DiskTrust;
+import wold.runtime.LeaderEligibility;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
@@ -31,11 +32,6 @@ public final class RaftLoop {
     private static final int COMPILATION_HEARTBEATS = 60;
 
     private static final int INITIAL_ENTRY_BYTES = 1024;
-    /** Admission control keeps the iterations of a merely overloaded loop far shorter. */
-    private static final long STARVED_LAG_NANOS = 45_000_000;
-    /** After a single pause, the mean lag is below {@link #STARVED_LAG_NANOS} again within 200 ms. */
-    private static final long MIN_STARVED_DURATION_NANOS = 500_000_000;
-
     public final LoopContext context;
     public final int nodeId;
     public final Outbox outbox;
@@ -83,8 +79,9 @@ public final class RaftLoop {
     public ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
     long laggingUntilNanos;
     long uncompiledUntilNanos = Long.MIN_VALUE;
-    private long highLagStartNanos = Long.MAX_VALUE;
-    private boolean isStarved;
+    final EligibilityMeter eligibilityMeter = new EligibilityMeter();
+    /** Updated at each tick. */
+    public LeaderEligibility eligibility = LeaderEligibility.ELIGIBLE;
     /** The rollbacks after which this loop has stopped leading. */
     public int handledRollbackCount;
 
@@ -103,10 +100,6 @@ public final class RaftLoop {
     /** Whether a sync of the log is overdue. The replicas then neither replicate nor campaign. */
     public boolean isDiskStalled;
 
-    /** Whether any disk operation is overdue. The replicas still lead if no other member can. */
-    public boolean hasBlockedDiskOperation;
-
-    /** A leader with a full disk refuses every write, so it transfers its shards, and takes none. It still campaigns. */
     public boolean isDiskFull;
 
     long logBytes;
@@ -178,15 +171,12 @@ public final class RaftLoop {
         return nowNanos < laggingUntilNanos;
     }
 
-    /** Returns whether the loop is so slow that it should get no leaders that another voter can take. */
-    public boolean isStarved() {
-        return isStarved;
-    }
-
-    void updateStarvation(long meanLagNanos) {
-        long clockNanos = context.clock().getNanos();
-        highLagStartNanos = meanLagNanos > STARVED_LAG_NANOS ? Math.min(highLagStartNanos, clockNanos) : Long.MAX_VALUE;
-        isStarved = clockNanos - highLagStartNanos > MIN_STARVED_DURATION_NANOS;
+    void updateEligibility(boolean hasBlockedDiskOperation) {
+        if (isDiskStalled || hasBlockedDiskOperation) {
+            eligibility = LeaderEligibility.BLOCKED_DISK;
+        } else {
+            eligibility = isDiskFull ? LeaderEligibility.FULL_DISK : eligibilityMeter.getEligibility();
+        }
     }
 
     void recordLag() {
@@ -242,8 +232,8 @@ public final class RaftLoop {
         return Configuration.createInitial(shard < knownGroupCount ? placement.getInitialVoters(shard) : new int[0]);
     }
 
-    /** Returns whether the state of the disk requires leaders to move to other nodes. */
-    public boolean isDiskDegraded() {
-        return isDiskFull || hasBlockedDiskOperation;
+    /** Returns whether leaders must leave this loop if another voter is eligible. */
+    public boolean requiresHandover() {
+        return eligibility.yieldsTo(LeaderEligibility.ELIGIBLE);
     }
 }

@@ -60,6 +60,9 @@ public sealed interface RaftMessage {
     /** Flag of an acknowledgement: the sender compiles the leader's code only by leading, so optional transfers must be slow. */
     int UNCOMPILED_FLAG = 128;
 
+    /** The flags are a varint, whose bits from this one on are the sender's {@link wold.runtime.LeaderEligibility}. */
+    int ELIGIBILITY_SHIFT = 8;
+
     int DISK_FLAGS = DISK_FULL_FLAG | LOW_RESERVE_FLAG | LOW_LOG_SPACE_FLAG;
 
     int getType();

@@ -27,6 +27,7 @@ import wold.metadata.Seed;
 import wold.metadata.distribution.MapCache;
 import wold.metadata.distribution.MapCommandServer;
 import wold.metadata.distribution.MapFiles;
+import wold.raft.EligibilityMeter;
 import wold.raft.ReplicaStatus;
 import wold.raft.log.Configuration;
 import wold.routing.LocalReplicas;
@@ -174,6 +175,7 @@ final class ControlPlaneCluster implements Clock {
         private final PlacementHost host;
         private long cpuNanos;
         private long busyNanos;
+        private final EligibilityMeter eligibilityMeter = new EligibilityMeter();
 
         FakeNode(Member self, List<Seed> seeds) {
             this.self = self;
@@ -214,6 +216,7 @@ final class ControlPlaneCluster implements Clock {
                     () -> false);
             host = new PlacementHost(self, seeds, loop, cache, collaborators, settings);
             host.setResourceMeter(this);
+            eligibilityMeter.setResourceMeter(this);
         }
 
         void tick() {
@@ -222,7 +225,9 @@ final class ControlPlaneCluster implements Clock {
             double cpuFraction = Math.min(1, utilization) * cpuShare;
             cpuNanos += (long) (cpuFraction * MILLISECONDS.toNanos(STEP_MILLIS));
             busyNanos += (long) ((cpuFraction + 1 - cpuShare) * MILLISECONDS.toNanos(STEP_MILLIS));
-            host.tick(utilization > 1, utilization > 1, computeLagNanos(utilization), 100);
+            long lagNanos = computeLagNanos(utilization);
+            eligibilityMeter.recordLoad(MILLISECONDS.toNanos(nowMillis), lagNanos, utilization > 1);
+            host.tick(utilization > 1, utilization > 1, lagNanos, 100, eligibilityMeter.getEligibility());
         }
 
         /** The mean wait in an M/D/1 queue with tasks of 1 ms. Admission control bounds it on a saturated node. */

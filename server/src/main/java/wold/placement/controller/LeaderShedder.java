@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -15,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 import wold.metadata.Health;
 import wold.metadata.PlacementSettings;
 import wold.routing.LeaderPlacement;
-import wold.routing.NodeEntry;
 import wold.routing.Topology;
+import wold.runtime.LeaderEligibility;
 
 /**
  * Moves leaders from a saturated node to their replicas in the alternate site, and back as far as the node has headroom
- * (journal/leader-shedding.md). Every replica of the metadata group derives the timers from the maps that it sees, so
+ * (journal/leader-shedding.md). The leaders of a starved node leave by themselves, and this class records that and
+ * decides on their return. Every replica of the metadata group derives the timers from the maps that it sees, so
  * they survive an election.
  */
 public final class LeaderShedder {
@@ -50,9 +52,6 @@ public final class LeaderShedder {
     /** For this long after the site order has changed, the backlog and cold caches can saturate the new leaders. */
     private static final long FAILOVER_SATURATION_NANOS = SECONDS.toNanos(8);
 
-    /** Single heartbeats of a starved follower can look healthy. */
-    private static final long MIN_RECOVERY_NANOS = 1_500_000_000;
-
     private static final long MIN_RETURN_DELAY_NANOS = SECONDS.toNanos(5);
     private static final long MAX_RETURN_DELAY_NANOS = MINUTES.toNanos(16);
     private static final int RETURN_BACKOFF_FACTOR = 4;
@@ -68,6 +67,7 @@ public final class LeaderShedder {
         /** Whether the node has been starved since it shed leaders. It carried all of them before, so they return together. */
         boolean wasStarved;
 
+        long starvedSinceNanos = Long.MAX_VALUE;
         long shedCount;
         long nextStepNanos = Long.MIN_VALUE;
         long earliestShedNanos = Long.MIN_VALUE;
@@ -140,11 +140,11 @@ public final class LeaderShedder {
                 .filter(health -> health.leaderCount() > 0)
                 .toList();
 
+        long reportDelayNanos =
+                2 * settings.getHeartbeatIntervalNanos(topology.getNodes().size());
         long headroomCount =
                 leaderHealths.stream().filter(LeaderShedder::hasHeadroom).count();
 
-        long responsiveCount =
-                leaderHealths.stream().filter(Health::isResponsive).count();
         homeByNodeId.forEach((nodeId, home) -> {
             Health health = getHealth.apply(nodeId);
             if (health == null || nowNanos < home.nextStepNanos) {
@@ -158,17 +158,18 @@ public final class LeaderShedder {
                             && otherCount > 0;
             if (!othersHaveHeadroom) {
                 // When a general overload ends, the others' headroom can be reported before this node's own recovery.
-                home.earliestShedNanos = nowNanos
-                        + 2
-                                * settings.getHeartbeatIntervalNanos(
-                                        topology.getNodes().size());
+                home.earliestShedNanos = nowNanos + reportDelayNanos;
             }
             Health alternateHealth = getAlternateHealth(topology, home.shards.getFirst());
-            boolean isStarved = alternateHealth != null && health.isStarved(alternateHealth, home.wasStarved);
-            home.wasStarved = home.shedCount > 0 && (home.wasStarved || isStarved);
-            if (isStarved && !hasLoweredWeight(topology, nodeId)) {
-                home.earliestReturnNanos = Math.max(home.earliestReturnNanos, nowNanos + MIN_RECOVERY_NANOS);
-            }
+            home.starvedSinceNanos = health.eligibility() == LeaderEligibility.STARVED
+                    ? Math.min(home.starvedSinceNanos, nowNanos)
+                    : Long.MAX_VALUE;
+            // By then, an alternate whose starvation began at the same time has reported it.
+            boolean isStarved = nowNanos - reportDelayNanos >= home.starvedSinceNanos
+                    && alternateHealth != null
+                    && health.eligibility().yieldsTo(alternateHealth.eligibility());
+            home.wasStarved = isStarved || (home.wasStarved && home.shedCount > 0);
+            boolean wouldStarve = home.wasStarved && health.eligibility() != LeaderEligibility.ELIGIBLE;
             boolean isOutlier = isSupermajority(
                     homeByNodeId.keySet().stream()
                             .filter(otherId -> !otherId.equals(nodeId))
@@ -176,25 +177,24 @@ public final class LeaderShedder {
                             .filter(other -> other != null && other.leaderCount() > 0 && hasLowerLag(other, health))
                             .count(),
                     otherCount);
-            if (health.isSaturated(isStarved)
-                    && isLeading
-                    && ((nowNanos >= home.earliestShedNanos && isOutlier)
-                            || (isStarved && isSupermajority(responsiveCount, otherCount)))) {
+            if (isStarved || (health.isSaturated() && isLeading && nowNanos >= home.earliestShedNanos && isOutlier)) {
                 home.shards.stream()
                         .filter(shard ->
                                 !current.get(shard) && canShedLeader(topology, shard, health, isStarved, nowNanos))
                         .limit(Math.ceilDiv(
                                 home.shards.size(), isStarved || !health.isCpuBound() ? 1 : SHED_STEP_COUNT))
                         .forEach(planned::set);
-            } else if (health.isResponsive() && nowNanos >= home.earliestReturnNanos) {
+            } else if (health.isResponsive()
+                    && nowNanos >= home.earliestReturnNanos
+                    && (!wouldStarve || hasGivenUpReplicas(topology, nodeId, home))) {
                 home.shards.reversed().stream()
                         .filter(current::get)
                         .limit(
-                                home.wasStarved && !isStarved
+                                home.wasStarved && !wouldStarve
                                         ? home.shedCount
                                         : computeReturnCount(
                                                 home,
-                                                isStarved ? health.getUtilizationPercent() : health.busyPercent(),
+                                                wouldStarve ? health.getUtilizationPercent() : health.busyPercent(),
                                                 othersHaveHeadroom))
                         .forEach(planned::clear);
             }
@@ -202,8 +202,16 @@ public final class LeaderShedder {
         return planned;
     }
 
-    private static boolean hasLoweredWeight(Topology topology, int nodeId) {
-        return Objects.requireNonNull(topology.getNode(nodeId)).weight() < NodeEntry.DEFAULT_WEIGHT;
+    /** Returns whether the node has at most two thirds of an even share. A lower weight moves nothing in a site of one node. */
+    private boolean hasGivenUpReplicas(Topology topology, int nodeId, HomeNode home) {
+        String site = Objects.requireNonNull(topology.getNode(nodeId)).member().site();
+        double meanShardCount = Arrays.stream(topology.listNodeIds(site))
+                .mapToObj(homeByNodeId::get)
+                .filter(Objects::nonNull)
+                .mapToInt(siteHome -> siteHome.shards.size())
+                .average()
+                .orElseThrow();
+        return 3 * home.shards.size() <= 2 * meanShardCount;
     }
 
     /** Returns the health of the node that would lead {@code shard} if it were shed. */

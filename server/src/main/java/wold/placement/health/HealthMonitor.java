@@ -15,6 +15,7 @@ import wold.metadata.distribution.ControlContext;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
+import wold.runtime.LeaderEligibility;
 import wold.runtime.ResourceMeter;
 import wold.runtime.ResourceMeter.DiskUsage;
 import wold.runtime.ResourceMeter.ThreadTimes;
@@ -39,8 +40,7 @@ public final class HealthMonitor {
     private final IntFunction<@Nullable ReplicaStatus> getLeaderStatus;
 
     private final Map<Integer, Health> healthByLoopIndex = new HashMap<>();
-    private final CpuShareMeter cpuShare = new CpuShareMeter();
-    private Runnable onStarvation = () -> {};
+    private LeaderEligibility eligibility = LeaderEligibility.ELIGIBLE;
     private Health sentHealth = Health.IDLE;
     private ResourceMeter meter = ResourceMeter.NONE;
     private ThreadTimes reportedTimes = new ThreadTimes(0, 0);
@@ -56,12 +56,6 @@ public final class HealthMonitor {
         tickNanos = context.getNanos();
         reportNanos = tickNanos;
         context.schedulePeriodic(context.settings().heartbeatIntervalNanos(), this::reportChange);
-        context.schedulePeriodic(CpuShareMeter.SAMPLE_INTERVAL_NANOS, this::sampleCpuShare);
-    }
-
-    /** {@code listener} runs on the control loop when a loop becomes starved, and when that begins to delay clients. */
-    void setStarvationListener(Runnable listener) {
-        onStarvation = listener;
     }
 
     public void setMeter(ResourceMeter newMeter) {
@@ -73,7 +67,13 @@ public final class HealthMonitor {
     }
 
     /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(boolean isQueueing, boolean isRefusing, long newLagNanos, int newAdmittedPercent) {
+    public void tick(
+            boolean isQueueing,
+            boolean isRefusing,
+            long newLagNanos,
+            int newAdmittedPercent,
+            LeaderEligibility newEligibility) {
+        eligibility = newEligibility;
         lagNanos = newLagNanos;
         admittedPercent = newAdmittedPercent;
         long nowNanos = context.getNanos();
@@ -93,24 +93,12 @@ public final class HealthMonitor {
     }
 
     public void handleReport(LoopHealth report) {
-        Health previous = healthByLoopIndex.put(report.loopIndex(), report.health());
-        if (previous != null
-                && previous.lacksStarvation(
-                        report.health().saturatedMillis(), report.health().cpuSharePercent())) {
-            onStarvation.run();
-        }
+        healthByLoopIndex.put(report.loopIndex(), report.health());
     }
 
     /** Merges the health of all loops. Valid only on the control loop, which receives their reports. */
     Health getNodeHealth() {
         return healthByLoopIndex.values().stream().reduce(Health.IDLE, Health::mergeWith);
-    }
-
-    private void sampleCpuShare() {
-        cpuShare.recordSample(meter.readThreadTimes());
-        if (sentHealth.lacksStarvation(NANOSECONDS.toMillis(saturatedNanos), cpuShare.getSharePercent())) {
-            reportChange();
-        }
     }
 
     private void reportChange() {
@@ -148,7 +136,7 @@ public final class HealthMonitor {
                 (int) NANOSECONDS.toMillis(saturatedNanos),
                 smoothPercent(sentHealth.cpuPercent(), cpuNanos, elapsedNanos),
                 smoothPercent(sentHealth.busyPercent(), busyNanos, elapsedNanos),
-                cpuShare.getSharePercent(),
+                eligibility,
                 (sentHealth.lagMillis() + (int) NANOSECONDS.toMillis(lagNanos)) / 2,
                 admittedPercent);
     }

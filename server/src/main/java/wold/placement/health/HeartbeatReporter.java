@@ -46,7 +46,6 @@ public final class HeartbeatReporter {
 
     /** Called on one loop of the node. */
     public void startHeartbeats(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
-        health.setStarvationListener(() -> sendHeartbeat(collector, health, isDiskFull));
         context.scheduleWithJitter(
                 context.settings().heartbeatIntervalNanos(), () -> repeatHeartbeat(collector, health, isDiskFull));
     }

@@ -105,8 +105,8 @@ public final class Election {
             campaignNanos += Math.max(0, START_SKEW_HEARTBEATS * loop.settings.heartbeatNanos() - loop.nowNanos);
         }
         // Every loop is slow while it starts, so its lag does not cancel a first election.
-        boolean isStarved = lostLeaderId != NO_NODE && loop.isStarved();
-        lowPriorityUntilNanos = isStarved ? campaignNanos + LOW_PRIORITY_STAGGER_COUNT * getStaggerNanos() : 0;
+        boolean delaysClients = lostLeaderId != NO_NODE && loop.eligibility.delaysClients();
+        lowPriorityUntilNanos = delaysClients ? campaignNanos + LOW_PRIORITY_STAGGER_COUNT * getStaggerNanos() : 0;
         group.requestTicks();
     }
 
@@ -157,7 +157,8 @@ public final class Election {
             group.sendMessage(candidateId, new RaftMessage.TermNotice(group.getTerm()));
             return;
         }
-        if (request.isPreVote() && (isVoteInProgress() || (request.isLowPriority() && !loop.isStarved()))) {
+        if (request.isPreVote()
+                && (isVoteInProgress() || (request.isLowPriority() && !loop.eligibility.delaysClients()))) {
             return;
         }
         int order = group.log.compareEnd(request.lastTerm(), request.lastIndex());

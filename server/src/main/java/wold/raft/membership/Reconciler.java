@@ -9,6 +9,7 @@ import wold.raft.RaftLoop;
 import wold.raft.ShardPlacement;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Progress;
+import wold.runtime.LeaderEligibility;
 
 /** Takes one step toward the desired voters and the preferred leader. The configuration must be committed. */
 public final class Reconciler {
@@ -50,7 +51,7 @@ public final class Reconciler {
     private boolean isSettled() {
         long ownRank = getRank(loop.nodeId);
         return !loop.isShuttingDown
-                && !loop.isDiskDegraded()
+                && !loop.requiresHandover()
                 && learners.isEmpty()
                 && group.getConfiguration().exchangedVoters().isEmpty()
                 && voters.equals(desiredVoters)
@@ -59,7 +60,7 @@ public final class Reconciler {
     }
 
     private void takeStep() {
-        if (loop.isDiskDegraded() && transferLeadership(true)) {
+        if (yieldsToAnyVoter() && transferLeadership(true)) {
             return;
         }
         if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
@@ -67,6 +68,12 @@ public final class Reconciler {
         } else if (!isPlacementStale && !changeMembers() && desiredVoters.contains(loop.nodeId)) {
             transferLeadership(false);
         }
+    }
+
+    private boolean yieldsToAnyVoter() {
+        return loop.requiresHandover()
+                && Arrays.stream(leader.members)
+                        .anyMatch(member -> member.canLead() && loop.eligibility.yieldsTo(member.getEligibility()));
     }
 
     /** Returns the current voters unless placement names a different set that is allowed. */
@@ -169,13 +176,14 @@ public final class Reconciler {
         Progress best = null;
         long bestRank = isRequired ? Long.MAX_VALUE : getRank(loop.nodeId);
         for (Progress member : leader.members) {
-            long rank = getRank(member.nodeId) + (member.isDiskFull() ? 2L << Integer.SIZE : 0);
+            long rank = getRank(member.nodeId) + (member.getEligibility().delaysClients() ? 2L << Integer.SIZE : 0);
             if (member.canLead() && (isRequired || isReady(member)) && rank < bestRank) {
                 best = member;
                 bestRank = rank;
             }
         }
-        boolean isPaced = !leader.isIdle() && (loop.isShuttingDown || loop.isDiskFull || !isRequired);
+        boolean isPaced = !leader.isIdle()
+                && (loop.isShuttingDown || loop.eligibility == LeaderEligibility.FULL_DISK || !isRequired);
         if (best != null
                 && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(loop.placement.isShed(group.shard), best))) {
             leader.transfer.start(best);

@@ -211,11 +211,7 @@ public final class Follower {
         if (sourceId == NO_NODE) {
             return;
         }
-        boolean isBusy = loop.isShuttingDown
-                || loop.isDiskStalled
-                || loop.hasBlockedDiskOperation
-                || loop.isStarved()
-                || group.applier.hasBacklog();
+        boolean isBusy = loop.isShuttingDown || group.applier.hasBacklog();
         loop.outbox
                 .beginMessage(sourceId, group.shard, RaftMessage.ACKNOWLEDGEMENT)
                 .writeVarint(group.getTerm())
@@ -223,9 +219,10 @@ public final class Follower {
                 .writeVarint(leaderBatch)
                 .writeVarint(loop.context.loopCount())
                 .writeVarint(round)
-                .writeByte((group.isRecovering() ? RaftMessage.RECOVERING_FLAG : 0)
+                .writeVarint((group.isRecovering() ? RaftMessage.RECOVERING_FLAG : 0)
                         | (isBusy ? RaftMessage.BUSY_FLAG : 0)
                         | getDiskFlags()
+                        | (loop.eligibility.ordinal() << RaftMessage.ELIGIBILITY_SHIFT)
                         | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
                         | (loop.isUncompiled() ? RaftMessage.UNCOMPILED_FLAG : 0)
                         | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0))

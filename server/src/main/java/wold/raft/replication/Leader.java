@@ -14,6 +14,7 @@ import wold.raft.RaftMessage;
 import wold.raft.log.Configuration;
 import wold.raft.log.RaftLog;
 import wold.runtime.Invariants;
+import wold.runtime.LeaderEligibility;
 
 /**
  * A group's leadership in one term. An entry is sent when it is written to the WAL, so the leader's sync overlaps with
@@ -156,7 +157,9 @@ public final class Leader {
         boolean needsFullVoters = weightWithSpace < requiredWeight;
         isQuorumReserveLow = needsFullVoters && hasLowReserve;
         for (Progress member : members) {
-            member.limitDiskUse(member.isVoter() && (needsFullVoters || loop.hasBlockedDiskOperation), deletionIndex);
+            member.limitDiskUse(
+                    member.isVoter() && (needsFullVoters || loop.eligibility == LeaderEligibility.BLOCKED_DISK),
+                    deletionIndex);
         }
     }
 
@@ -372,7 +375,7 @@ public final class Leader {
         long batch = body.readVarlong();
         int loopCount = body.readVarint();
         long round = body.readVarlong();
-        int flags = body.readByte();
+        int flags = body.readVarint();
         if (!group.diskFence.acceptSender(senderId, body.readVarlong())) {
             return;
         }
@@ -458,7 +461,7 @@ public final class Leader {
         return isServing
                 && (loop.placement.getVersion() != settledPlacementVersion
                         || loop.isShuttingDown
-                        || loop.isDiskDegraded())
+                        || loop.requiresHandover())
                 && !isTransferring
                 && group.isConfigurationCommitted();
     }

@@ -6,6 +6,7 @@ import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
 import wold.raft.log.RaftLog;
+import wold.runtime.LeaderEligibility;
 
 /** The leader's replication to one other member. */
 public final class Progress {
@@ -143,12 +144,18 @@ public final class Progress {
         return isVoter() && leader.lacksCaughtUpQuorum();
     }
 
+    /** A rejection reports a full disk too, and a paused member may send nothing else. */
+    public LeaderEligibility getEligibility() {
+        LeaderEligibility eligibility = LeaderEligibility.fromOrdinal(flags >> RaftMessage.ELIGIBILITY_SHIFT);
+        return isDiskFull() ? eligibility.selectWorse(LeaderEligibility.FULL_DISK) : eligibility;
+    }
+
+    /** A member that would delay clients can only replace a leader that yields to it. */
     public boolean canLead() {
-        int ignoredFlags = RaftMessage.LAGGING_FLAG
-                | RaftMessage.WARMING_UP_FLAG
-                | RaftMessage.UNCOMPILED_FLAG
-                | (loop.hasBlockedDiskOperation ? RaftMessage.DISK_FLAGS : 0);
-        return isVoter() && (flags & ~ignoredFlags) == 0 && isCaughtUp();
+        return isVoter()
+                && (flags & (RaftMessage.RECOVERING_FLAG | RaftMessage.BUSY_FLAG)) == 0
+                && isCaughtUp()
+                && (!getEligibility().delaysClients() || loop.eligibility.yieldsTo(getEligibility()));
     }
 
     /** Returns whether the member lags because its node has just started, in which case the lag is temporary. */

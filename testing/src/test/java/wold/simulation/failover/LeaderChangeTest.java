@@ -60,6 +60,28 @@ class LeaderChangeTest {
         assertThat(PurchaseLoad.countLeaders(leader)).isEqualTo(leaderCount);
     }
 
+    @Test
+    void leadersDoNotReturnToAStarvedNodeWhileTheirSubstituteIsContended() {
+        var load = new PurchaseLoad(1, 2, 3_000);
+        SimulatedMachine leader = load.simulation.inspector.findLeader(0);
+        load.runPhase(SECOND);
+        leader.cpuShare = 0.35;
+        load.runPhase(3 * SECOND);
+        load.simulation.inspector.findLeader(0).cpuShare = 0.65;
+        for (int second = 0; second < 24; second++) {
+            long mapVersion = load.simulation
+                    .inspector
+                    .findLeader(0)
+                    .getProcess()
+                    .getNode()
+                    .getMap()
+                    .version();
+            load.runPhase(SECOND);
+            assertThat(leader.getProcess().getNode().getMap().version()).isEqualTo(mapVersion);
+            assertThat(PurchaseLoad.countLeaders(leader)).isZero();
+        }
+    }
+
     private static List<Integer> listLeaderCounts(PurchaseLoad load, int site) {
         return load.cluster.listSite(site).stream()
                 .map(PurchaseLoad::countLeaders)

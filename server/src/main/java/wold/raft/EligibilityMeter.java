@@ -1,0 +1,94 @@
+package wold.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Arrays;
+import wold.runtime.LeaderEligibility;
+import wold.runtime.ResourceMeter;
+import wold.runtime.ResourceMeter.ThreadTimes;
+
+/**
+ * Measures the part of one loop's {@link LeaderEligibility} that its CPU decides. Unlike the lag, the wait for a core
+ * distinguishes starvation from overload, and remains after the leaders have left (journal/slow-leaders.md).
+ */
+public final class EligibilityMeter {
+    private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    /** A pause of any length counts as at most two samples, and so is not their median. */
+    private static final int SAMPLE_COUNT = 5;
+    /** A loop counts as busy for at least this long in each sample, because wake-ups dominate the time of an idle one. */
+    private static final long MIN_BUSY_NANOS = SAMPLE_INTERVAL_NANOS * 2 / 3;
+
+    private static final int RECOVERED_WAIT_PERCENT = 15;
+    private static final int CONTENDED_WAIT_PERCENT = 25;
+    private static final int STARVED_WAIT_PERCENT = 40;
+    /** Single samples of a contended follower can look healthy. */
+    private static final long CONTENTION_HOLD_NANOS = MILLISECONDS.toNanos(1_500);
+    /** The delay ends when the leaders have left. Within this time, the controller has recorded that in the map. */
+    private static final long STARVATION_HOLD_NANOS = SECONDS.toNanos(20);
+
+    /** Admission control usually keeps the iterations far shorter. */
+    private static final long OVERLOADED_LAG_NANOS = MILLISECONDS.toNanos(45);
+    /** After a single pause, the mean lag is below {@link #OVERLOADED_LAG_NANOS} again within 200 ms. */
+    private static final long MIN_OVERLOAD_DURATION_NANOS = MILLISECONDS.toNanos(500);
+
+    private final int[] waitPercents = new int[SAMPLE_COUNT];
+    private ResourceMeter resourceMeter = ResourceMeter.NONE;
+    private ThreadTimes sampledTimes = new ThreadTimes(0, 0);
+    private int sampleIndex;
+    private int medianWaitPercent;
+    private long nextSampleNanos = Long.MIN_VALUE;
+    private long contendedUntilNanos = Long.MIN_VALUE;
+    private long starvedUntilNanos = Long.MIN_VALUE;
+    private long highLagStartNanos = Long.MAX_VALUE;
+    private LeaderEligibility eligibility = LeaderEligibility.ELIGIBLE;
+
+    public void setResourceMeter(ResourceMeter newMeter) {
+        resourceMeter = newMeter;
+    }
+
+    public LeaderEligibility getEligibility() {
+        return eligibility;
+    }
+
+    /** Runs on every tick. {@code isQueueing} says whether new work waits for the loop's own resources. */
+    public void recordLoad(long nowNanos, long meanLagNanos, boolean isQueueing) {
+        if (nowNanos >= nextSampleNanos) {
+            nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+            sampleCoreWait(nowNanos);
+        }
+        boolean isContended = nowNanos < contendedUntilNanos;
+        if (isQueueing && medianWaitPercent >= STARVED_WAIT_PERCENT) {
+            starvedUntilNanos = nowNanos + STARVATION_HOLD_NANOS;
+        } else if (!isContended) {
+            starvedUntilNanos = nowNanos;
+        }
+        highLagStartNanos =
+                meanLagNanos > OVERLOADED_LAG_NANOS ? Math.min(highLagStartNanos, nowNanos) : Long.MAX_VALUE;
+        if (nowNanos < starvedUntilNanos) {
+            eligibility = LeaderEligibility.STARVED;
+        } else if (nowNanos - MIN_OVERLOAD_DURATION_NANOS > highLagStartNanos) {
+            eligibility = LeaderEligibility.OVERLOADED;
+        } else {
+            eligibility = isContended ? LeaderEligibility.CONTENDED : LeaderEligibility.ELIGIBLE;
+        }
+    }
+
+    private void sampleCoreWait(long nowNanos) {
+        ThreadTimes times = resourceMeter.readThreadTimes();
+        long busyNanos = times.busyNanos() - sampledTimes.busyNanos();
+        long waitNanos = busyNanos - (times.cpuNanos() - sampledTimes.cpuNanos());
+        sampledTimes = times;
+        for (int count = busyNanos >= 2 * SAMPLE_INTERVAL_NANOS ? 2 : 1; count > 0; count--) {
+            waitPercents[sampleIndex] = Math.clamp(100 * waitNanos / Math.max(busyNanos, MIN_BUSY_NANOS), 0, 100);
+            sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
+        }
+        int[] sortedPercents = Arrays.stream(waitPercents).sorted().toArray();
+        medianWaitPercent = sortedPercents[SAMPLE_COUNT / 2];
+        // If all nodes lose their cores at once, a follower reports that one sample before its leader is starved.
+        if (medianWaitPercent >= (nowNanos < contendedUntilNanos ? RECOVERED_WAIT_PERCENT : CONTENDED_WAIT_PERCENT)
+                || sortedPercents[SAMPLE_COUNT / 2 + 1] >= STARVED_WAIT_PERCENT) {
+            contendedUntilNanos = nowNanos + CONTENTION_HOLD_NANOS;
+        }
+    }
+}
