@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import wold.metadata.Health;
 import wold.metadata.PlacementSettings;
 import wold.routing.LeaderPlacement;
+import wold.routing.NodeEntry;
 import wold.routing.Topology;
 import wold.runtime.LeaderEligibility;
 
@@ -186,7 +186,7 @@ public final class LeaderShedder {
                         .forEach(planned::set);
             } else if (health.isResponsive()
                     && nowNanos >= home.earliestReturnNanos
-                    && (!wouldStarve || hasGivenUpReplicas(topology, nodeId, home))) {
+                    && (!wouldStarve || isGivingUpReplicas(topology, nodeId))) {
                 home.shards.reversed().stream()
                         .filter(current::get)
                         .limit(
@@ -202,16 +202,10 @@ public final class LeaderShedder {
         return planned;
     }
 
-    /** Returns whether the node has at most two thirds of an even share. A lower weight moves nothing in a site of one node. */
-    private boolean hasGivenUpReplicas(Topology topology, int nodeId, HomeNode home) {
-        String site = Objects.requireNonNull(topology.getNode(nodeId)).member().site();
-        double meanShardCount = Arrays.stream(topology.listNodeIds(site))
-                .mapToObj(homeByNodeId::get)
-                .filter(Objects::nonNull)
-                .mapToInt(siteHome -> siteHome.shards.size())
-                .average()
-                .orElseThrow();
-        return 3 * home.shards.size() <= 2 * meanShardCount;
+    /** A lower weight moves no replica in a site of one node. */
+    private static boolean isGivingUpReplicas(Topology topology, int nodeId) {
+        NodeEntry node = Objects.requireNonNull(topology.getNode(nodeId));
+        return node.weight() < NodeEntry.DEFAULT_WEIGHT && topology.listNodeIds(node.member().site()).length > 1;
     }
 
     /** Returns the health of the node that would lead {@code shard} if it were shed. */
@@ -219,17 +213,17 @@ public final class LeaderShedder {
         return getHealth.apply(topology.getSubstituteId(shard, nodeId -> getHealth.apply(nodeId) != null));
     }
 
-    /** The third site is furthest away and may be small, so a CPU-bound node needs it only for lasting refusals. */
+    /** The third site is furthest away and may be small, and the source stays in every quorum. So it gets leaders only for a lasting saturation. */
     private boolean canShedLeader(Topology topology, int shard, Health source, boolean isSourceStarved, long nowNanos) {
         Health target = getAlternateHealth(topology, shard);
         boolean isThirdSite = getHealth.apply(topology.getFirstReplica(
                         shard, topology.getLeaderPlacement().getAlternateSite(shard)))
                 == null;
-        boolean needsThirdSite =
-                !source.isCpuBound() || (source.admittedPercent() < 100 && nowNanos >= failoverEndNanos);
+        boolean needsThirdSite = source.isSaturated() && (isSourceStarved || !source.isCpuBound() || (source.admittedPercent() < 100 && nowNanos >= failoverEndNanos));
         return target != null
                 && target.isResponsive()
-                && (isSourceStarved || (hasLowerLag(target, source) && (!isThirdSite || needsThirdSite)));
+                && (!isThirdSite || needsThirdSite)
+&& (isSourceStarved || hasLowerLag(target, source));
     }
 
     /** While all nodes lag, one can be just above the threshold of saturation, and the others just below it. */

@@ -70,9 +70,11 @@ public final class Reconciler {
         }
     }
 
+    /** Only the controller moves a starved loop's leaders to the last voter, which is in the third site. */
     private boolean yieldsToAnyVoter() {
         return loop.requiresHandover()
                 && Arrays.stream(leader.members)
+                        .filter(member -> loop.eligibility != LeaderEligibility.STARVED || getRank(member.nodeId) < voters.size() - 1)
                         .anyMatch(member -> member.canLead() && loop.eligibility.yieldsTo(member.getEligibility()));
     }
 

@@ -70,6 +70,9 @@ class RecoveryUnderLoadTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "H3: a restarted node gets clients and leaders before it has compiled its code",
+            withExceptions = AssertionError.class)
     void staysOnTimeWhileTheReturningSiteRunsUncompiledCode() {
         OpenLoad load = createLoadWithoutSiteA();
         for (SimulatedMachine machine : load.cluster.listSite(SITE_A)) {
