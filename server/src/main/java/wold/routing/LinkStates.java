@@ -10,4 +10,8 @@ import java.util.function.IntToLongFunction;
  * @param delayNanos by how much recent round trips exceed the lowest one; negative until the node has answered a ping
  * @param lastSendNanos the time of the link's last frame
  */
-public record LinkStates(IntPredicate isSuspected, IntPredicate declinesForwarding, IntToLongFunction delayNanos, IntToLongFunction lastSendNanos) {}
+public record LinkStates(
+        IntPredicate isSuspected,
+        IntPredicate declinesForwarding,
+        IntToLongFunction delayNanos,
+        IntToLongFunction lastSendNanos) {}

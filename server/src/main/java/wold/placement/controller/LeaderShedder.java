@@ -205,7 +205,8 @@ public final class LeaderShedder {
     /** A lower weight moves no replica in a site of one node. */
     private static boolean isGivingUpReplicas(Topology topology, int nodeId) {
         NodeEntry node = Objects.requireNonNull(topology.getNode(nodeId));
-        return node.weight() < NodeEntry.DEFAULT_WEIGHT && topology.listNodeIds(node.member().site()).length > 1;
+        return node.weight() < NodeEntry.DEFAULT_WEIGHT
+                && topology.listNodeIds(node.member().site()).length > 1;
     }
 
     /** Returns the health of the node that would lead {@code shard} if it were shed. */
@@ -219,11 +220,14 @@ public final class LeaderShedder {
         boolean isThirdSite = getHealth.apply(topology.getFirstReplica(
                         shard, topology.getLeaderPlacement().getAlternateSite(shard)))
                 == null;
-        boolean needsThirdSite = source.isSaturated() && (isSourceStarved || !source.isCpuBound() || (source.admittedPercent() < 100 && nowNanos >= failoverEndNanos));
+        boolean needsThirdSite = source.isSaturated()
+                && (isSourceStarved
+                        || !source.isCpuBound()
+                        || (source.admittedPercent() < 100 && nowNanos >= failoverEndNanos));
         return target != null
                 && target.isResponsive()
                 && (!isThirdSite || needsThirdSite)
-&& (isSourceStarved || hasLowerLag(target, source));
+                && (isSourceStarved || hasLowerLag(target, source));
     }
 
     /** While all nodes lag, one can be just above the threshold of saturation, and the others just below it. */

@@ -141,8 +141,10 @@ public final class HealthMonitor {
                 admittedPercent);
     }
 
+    /** Rounds toward the new value, so that the result of a constant load does not depend on earlier samples. */
     private static int smoothPercent(int previousPercent, long usedNanos, long elapsedNanos) {
-        return (previousPercent + Math.clamp(100 * usedNanos / elapsedNanos, 0, 100)) / 2;
+        int percent = Math.clamp(100 * usedNanos / elapsedNanos, 0, 100);
+        return percent + (previousPercent - percent) / 2;
     }
 
     /** A node that is busy or warms up delays the return of its site, but is no reason to leave it. */

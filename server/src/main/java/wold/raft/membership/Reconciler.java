@@ -74,7 +74,8 @@ public final class Reconciler {
     private boolean yieldsToAnyVoter() {
         return loop.requiresHandover()
                 && Arrays.stream(leader.members)
-                        .filter(member -> loop.eligibility != LeaderEligibility.STARVED || getRank(member.nodeId) < voters.size() - 1)
+                        .filter(member -> loop.eligibility != LeaderEligibility.STARVED
+                                || getRank(member.nodeId) < voters.size() - 1)
                         .anyMatch(member -> member.canLead() && loop.eligibility.yieldsTo(member.getEligibility()));
     }
 
