@@ -134,10 +134,9 @@ public final class RaftGroup implements Replica {
     }
 
     @Override
-    public boolean hasOnlyCurrentVoters() {
+    public boolean isOnEveryVoter(long index) {
         return leader != null
-                && leader.listMemberIds(member -> member.isVoter() && !member.isCaughtUp())
-                        .isEmpty();
+                && leader.listMemberIds(member -> member.isVoter() && !member.hasSynced(index)).isEmpty();
     }
 
     @Override

@@ -41,8 +41,8 @@ public interface Replica {
      */
     boolean isAcceptingWork();
 
-    /** Returns whether this replica leads, and every other voter is caught up and counts in quorums. */
-    default boolean hasOnlyCurrentVoters() {
+    /** Returns whether this replica leads, and every other voter counts in quorums and has synced the entry at {@code index}. */
+ default boolean isOnEveryVoter(long index) {
         return false;
     }
 

@@ -1,5 +1,9 @@
 package wold.node.recovery;
 
+import wold.transaction.protocol.Position;
+import wold.transaction.protocol.SplitBatch;
+import wold.item.ShardSplit;
+import wold.item.HashRange;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -91,8 +95,22 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         ShardRanges ranges = map.topology().getRanges();
         return ranges.listUnfinishedSplits().stream().anyMatch(split -> split.child() == shard)
                 ? Stream.empty()
-                : Stream.of(new Command.SetRange(ranges.getRange(shard)), new Command.FinishSplit(shard));
-    }
+                : Stream.concat(
+ Stream.of(new Command.SetRange(ranges.getRange(shard)), new Command.FinishSplit(shard)),
+ ranges.getSplits().stream()
+   .filter(split -> split.parent() == shard && split.phase() == ShardSplit.Phase.FINISHED)
+   .flatMap(split -> repeatSplit(map, split)));
+ }
+
+ /** Ends the parent's stream shards at the split, and deletes its copy of the child's rows. No child gets the empty batch. */
+ private static Stream<Command> repeatSplit(ClusterMap map, ShardSplit split) {
+   List<Integer> keySpaceIds = Stream.concat(map.tables().values().stream(), map.deletedTables().entries().stream().map(entry -> entry.table()))
+      .flatMap(table -> table.listKeySpaceIds().stream()).toList();
+   return Stream.of(
+     new Command.Split(split.child(), new HashRange(split.splitHash(), HashRange.HASH_COUNT), split.timestamp(), keySpaceIds,
+         SplitBatch.createOpening(new Position(split.parent(), 0, 0), ItemChange.NO_CHANGES)),
+     new Command.FinishSplit(split.child()));
+ }
 
     /** The lost entries can include a deletion or an undeletion that the map lists as complete, and so never repeats. */
     private static Stream<Command> streamTableStates(ClusterMap map) {

@@ -130,6 +130,11 @@ public final class Progress {
                         >= Math.max(leader.firstIndex, group.getConfiguration().index());
     }
 
+    /** A recovering member has synced nothing that counts. */
+    public boolean hasSynced(long index) {
+        return quorumIndex >= index;
+    }
+
     /**
      * Pacing protects writes. It does not apply if they wait for this catch-up, or if the loop has long had none, unless the
      * member drops what it is sent.

@@ -158,7 +158,7 @@ public sealed interface Result {
         REJECTED,
         /** The child has its range. */
         ACTIVE,
-        /** Like APPLIED, and every voter of the child is current. */
+        /** Like APPLIED, and every voter of the child has synced the earlier batches. */
         REPLICATED
     }
     /** Between nodes only. */

@@ -45,11 +45,8 @@ public final class SplitChild {
         } else if (batch.sequence() == SplitBatch.OPENING_SEQUENCE) {
             appendBatch(batch, sendReply, () -> deleteRows(batch.session(), sendReply));
         } else {
-            appendBatch(
-                    batch,
-                    sendReply,
-                    () -> sendReply.accept(
-                            replica.hasOnlyCurrentVoters() ? Result.Imported.REPLICATED : Result.Imported.APPLIED));
+            long previousIndex = replica.getLastIndex();
+ appendBatch(batch, sendReply, () -> sendReply.accept(replica.isOnEveryVoter(previousIndex) ? Result.Imported.REPLICATED : Result.Imported.APPLIED));
         }
     }
 

@@ -221,7 +221,9 @@ final class SplitParent {
         /** Positive once a drain may start. */
         private long drainTimeoutMillis;
 
-        /** Whether every voter has the copy, so that the child tolerates the same faults as the parent. */
+        private boolean hasCopiedRows;
+
+ /** Whether every voter has the copy, so that the child tolerates the same faults as the parent. */
         private boolean isChildReplicated;
 
         private boolean isMeasuring;
@@ -253,7 +255,8 @@ final class SplitParent {
         }
 
         private void handleReply(Result result) {
-            isChildReplicated |= acceptsLaggingVoter || (result == Result.Imported.REPLICATED && !rows.hasUnreadRows());
+            isChildReplicated |= acceptsLaggingVoter || (result == Result.Imported.REPLICATED && hasCopiedRows);
+ hasCopiedRows = !rows.hasUnreadRows();
             if (isChildReplicated || rows.hasUnreadRows()) {
                 progressMillis = context.timers().getNowMillis();
             }

@@ -1,5 +1,8 @@
 package wold.simulation.recovery;
 
+import wold.transaction.replica.AppliedRange;
+import wold.item.ShardSplit;
+import wold.item.ShardRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scheduler.MILLISECOND;
@@ -61,7 +64,17 @@ class SplitRecoveryTest {
             scenario.assertApplied(key, write);
         });
         assertThat(driver.createPlan().orders()).isEmpty();
-    }
+ assertEachReplicaHasItsSplits(scenario);
+ }
+
+ /** A stream shard ends where the replica's list says, and starts where the map's does. */
+ private static void assertEachReplicaHasItsSplits(Scenario scenario) {
+  ShardRanges ranges = SplitDriver.findNewestRanges(scenario.cluster);
+  ranges.streamDataShards().forEach(shard -> assertThat(scenario.simulation.inspector.listReplicas(shard))
+    .allSatisfy(replica -> assertThat(replica.loop().getNodeLoop().getTransactions().findState(shard).getSplits().getPastSplits())
+       .extracting(AppliedRange.PastSplit::timestamp)
+       .isEqualTo(ranges.getSplits().stream().filter(split -> split.parent() == shard && split.isPublished()).map(ShardSplit::timestamp).toList())));
+ }
 
     /** The surviving site has lagged, so its replicas and maps can be in different phases of a split. */
     private static void loseTwoSites(Scenario scenario, SplittableRandom random) {

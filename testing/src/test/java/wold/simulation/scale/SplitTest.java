@@ -1,5 +1,7 @@
 package wold.simulation.scale;
 
+import wold.transaction.protocol.Result;
+import wold.history.WriteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
@@ -105,7 +107,7 @@ class SplitTest {
     }
 
     @Test
-    void abandonsAnAttemptWhoseLastAgentDrains() {
+    void abandonsAnAttemptWhoseLastAgentHasSplit() {
         TableDefinition table = scenario.createPipelinedTable();
         String hotKey = Stream.generate(() -> scenario.createHotKey(table, Scenario.REMOTE_SHARD))
                 .filter(key -> isInUpperHalf(Scenario.REMOTE_SHARD, key))
@@ -113,8 +115,12 @@ class SplitTest {
                 .orElseThrow();
         Write write = scenario.createTransaction(scenario.createKey(Scenario.NEIGHBOR_SHARD), hotKey);
 
-        runUntilDrain(Scenario.REMOTE_SHARD);
+        Runnable deliverPrepares = cluster.network.addFilter((_, _, type, address) ->
+ type == Scenario.PREPARE && !cluster.faultPoints.isArmed() ? MessageFilter.DROP : MessageFilter.PASS);
         scenario.sendUntilFault(SITE_A, write, "coordinator.afterFinalPrepare", _ -> {});
+ startSplit(Scenario.REMOTE_SHARD);
+ waitForPhase(CHILD, Phase.FINISHED);
+ deliverPrepares.run();
 
         scenario.commitWrite(SITE_A, write);
         scenario.assertApplied(hotKey, write);
@@ -125,7 +131,8 @@ class SplitTest {
     void reroutesAPlainWriteWhoseItemLoadsDuringTheDrain() {
         String key = createChildKey(PARENT);
         Write firstWrite = scenario.createPlainWrite(key);
-        Write secondWrite = scenario.createPlainWrite(key);
+        // Without a request id, the gateway sends it once.
+ Write secondWrite = scenario.client.compileWrite(new WriteRequest(1_000, null, List.of(Scenario.createAppend(key))), true);
         scenario.commitWrite(SITE_A, firstWrite);
         // After a checkpoint and a restart, the item is only on the disk.
         scenario.scheduler.runFor(65 * SECOND);
@@ -134,10 +141,10 @@ class SplitTest {
         scenario.scheduler.runFor(15 * SECOND);
 
         startSplit(PARENT);
-        waitForPhase(CHILD, Phase.COPIED);
-        leader.extraDiskLatencyNanos = 400 * Scheduler.MILLISECOND;
-        scenario.commitWrite(SITE_A, secondWrite);
-        leader.extraDiskLatencyNanos = 0;
+ waitForPhase(CHILD, Phase.COPIED);
+ leader.extraDiskLatencyNanos = 600 * Scheduler.MILLISECOND;
+ assertThat(scenario.sendOnce(SITE_A, secondWrite)).isInstanceOf(Result.Written.class);
+ leader.extraDiskLatencyNanos = 0;
         waitForPhase(CHILD, Phase.FINISHED);
 
         scenario.assertApplied(key, firstWrite, secondWrite);
@@ -298,12 +305,6 @@ class SplitTest {
                 "child=" + child + " reaches phase=" + phase,
                 () -> getRanges().getSplits().stream()
                         .anyMatch(split -> split.child() == child && split.phase() == phase));
-    }
-
-    private void runUntilDrain(int shard) {
-        cluster.faultPoints.armFault((_, name, _) -> name.equals("split.afterDrainStart"), _ -> {});
-        startSplit(shard);
-        scenario.waitUntil("shard=" + shard + " drains", () -> !cluster.faultPoints.isArmed());
     }
 
     private boolean isChildExpirySuspended() {
