@@ -136,7 +136,8 @@ public final class RaftGroup implements Replica {
     @Override
     public boolean isOnEveryVoter(long index) {
         return leader != null
-                && leader.listMemberIds(member -> member.isVoter() && !member.hasSynced(index)).isEmpty();
+                && leader.listMemberIds(member -> member.isVoter() && !member.hasSynced(index))
+                        .isEmpty();
     }
 
     @Override

@@ -42,7 +42,7 @@ public interface Replica {
     boolean isAcceptingWork();
 
     /** Returns whether this replica leads, and every other voter counts in quorums and has synced the entry at {@code index}. */
- default boolean isOnEveryVoter(long index) {
+    default boolean isOnEveryVoter(long index) {
         return false;
     }
 

@@ -5,9 +5,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import wold.item.ShardSplit;
 import wold.node.NodeStatus;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.routing.Member;
@@ -21,6 +23,7 @@ import wold.runtime.Generations;
  * @param votersByShard the desired voters in the node's cluster map
  * @param holders the nodes of that map that can hold replicas
  * @param removedIds the nodes that have left the cluster
+ * @param copyingShards the children of the splits in the phase COPYING
  */
 public record ReplicaInventory(
         int nodeId,
@@ -30,7 +33,12 @@ public record ReplicaInventory(
         List<List<Integer>> votersByShard,
         List<Member> holders,
         List<Integer> removedIds,
-        List<Replica> replicas) {
+        List<Replica> replicas,
+        List<Integer> copyingShards) {
+    public ReplicaInventory {
+        // Releases before 0.4.0 omit it.
+        copyingShards = Objects.requireNonNullElse(copyingShards, List.of());
+    }
     /** The components are those of {@code ReplicaStatus}. */
     public record Replica(
             int nodeId,
@@ -96,6 +104,10 @@ public record ReplicaInventory(
                                 replica.isServing(),
                                 replica.isIncomplete(),
                                 replica.waitReason()))
+                        .toList(),
+                topology.getRanges().getSplits().stream()
+                        .filter(split -> split.phase() == ShardSplit.Phase.COPYING)
+                        .map(ShardSplit::child)
                         .toList());
     }
 }

@@ -78,10 +78,16 @@ public record ResetPlan(
                 mapReset,
                 computeTokenWaitMillis(inventories));
         for (int shard = 0; shard < votersByShard.size(); shard++) {
+            List<Replica> replicas = replicasByShard.getOrDefault(shard, List.of());
+            if (newest.copyingShards().contains(shard)
+                    && replicas.stream().allMatch(replica -> replica.lastIndex() == 0)) {
+                // It elects a leader once the map is readable, or its split is abandoned.
+                continue;
+            }
             plan.addShard(
                     shard,
                     mapReset.votersByShard().getOrDefault(shard, votersByShard.get(shard)),
-                    replicasByShard.getOrDefault(shard, List.of()),
+                    replicas,
                     unansweredIds,
                     generation);
         }

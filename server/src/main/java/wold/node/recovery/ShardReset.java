@@ -1,15 +1,13 @@
 package wold.node.recovery;
 
-import wold.transaction.protocol.Position;
-import wold.transaction.protocol.SplitBatch;
-import wold.item.ShardSplit;
-import wold.item.HashRange;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import wold.catalog.GlobalIndexChanges;
 import wold.codec.ByteWriter;
+import wold.item.HashRange;
 import wold.item.ShardRanges;
+import wold.item.ShardSplit;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.ledger.RecordOrigin;
@@ -25,7 +23,9 @@ import wold.time.TimestampClock;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.Position;
 import wold.transaction.protocol.SnapshotState;
+import wold.transaction.protocol.SplitBatch;
 
 /** Validates {@link ResetOrder}s, and creates the entries with which each new generation starts. */
 public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
@@ -96,21 +96,28 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
         return ranges.listUnfinishedSplits().stream().anyMatch(split -> split.child() == shard)
                 ? Stream.empty()
                 : Stream.concat(
- Stream.of(new Command.SetRange(ranges.getRange(shard)), new Command.FinishSplit(shard)),
- ranges.getSplits().stream()
-   .filter(split -> split.parent() == shard && split.phase() == ShardSplit.Phase.FINISHED)
-   .flatMap(split -> repeatSplit(map, split)));
- }
+                        Stream.of(new Command.SetRange(ranges.getRange(shard)), new Command.FinishSplit(shard)),
+                        ranges.getSplits().stream()
+                                .filter(split -> split.parent() == shard && split.phase() == ShardSplit.Phase.FINISHED)
+                                .flatMap(split -> repeatSplit(map, split)));
+    }
 
- /** Ends the parent's stream shards at the split, and deletes its copy of the child's rows. No child gets the empty batch. */
- private static Stream<Command> repeatSplit(ClusterMap map, ShardSplit split) {
-   List<Integer> keySpaceIds = Stream.concat(map.tables().values().stream(), map.deletedTables().entries().stream().map(entry -> entry.table()))
-      .flatMap(table -> table.listKeySpaceIds().stream()).toList();
-   return Stream.of(
-     new Command.Split(split.child(), new HashRange(split.splitHash(), HashRange.HASH_COUNT), split.timestamp(), keySpaceIds,
-         SplitBatch.createOpening(new Position(split.parent(), 0, 0), ItemChange.NO_CHANGES)),
-     new Command.FinishSplit(split.child()));
- }
+    /** Ends the parent's stream shards at the split, and deletes its copy of the child's rows. No child gets the empty batch. */
+    private static Stream<Command> repeatSplit(ClusterMap map, ShardSplit split) {
+        List<Integer> keySpaceIds = Stream.concat(
+                        map.tables().values().stream(),
+                        map.deletedTables().entries().stream().map(entry -> entry.table()))
+                .flatMap(table -> table.listKeySpaceIds().stream())
+                .toList();
+        return Stream.of(
+                new Command.Split(
+                        split.child(),
+                        new HashRange(split.splitHash(), HashRange.HASH_COUNT),
+                        split.timestamp(),
+                        keySpaceIds,
+                        SplitBatch.createOpening(new Position(split.parent(), 0, 0), ItemChange.NO_CHANGES)),
+                new Command.FinishSplit(split.child()));
+    }
 
     /** The lost entries can include a deletion or an undeletion that the map lists as complete, and so never repeats. */
     private static Stream<Command> streamTableStates(ClusterMap map) {

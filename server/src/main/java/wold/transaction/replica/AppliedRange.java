@@ -90,11 +90,11 @@ public final class AppliedRange {
 
     void applySplit(Command.Split split, long index, byte[] inheritedState) {
         if (pastSplits.stream().noneMatch(past -> past.child == split.child())) {
- pastSplits.add(new PastSplit(split.child(), split.childRange().start(), split.timestamp(), index));
- } else if (pastSplits.getLast().child != split.child()) {
- // A reset repeats the finished splits, and a later one may need its handover.
- return;
- }
+            pastSplits.add(new PastSplit(split.child(), split.childRange().start(), split.timestamp(), index));
+        } else if (pastSplits.getLast().child != split.child()) {
+            // A reset repeats the finished splits, and a later one may need its handover.
+            return;
+        }
         keySpaceIds.addAll(split.keySpaceIds());
         handover = split.lastBatch().withInheritedState(inheritedState);
         applyRange(new HashRange(

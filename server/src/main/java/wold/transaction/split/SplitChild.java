@@ -46,7 +46,13 @@ public final class SplitChild {
             appendBatch(batch, sendReply, () -> deleteRows(batch.session(), sendReply));
         } else {
             long previousIndex = replica.getLastIndex();
- appendBatch(batch, sendReply, () -> sendReply.accept(replica.isOnEveryVoter(previousIndex) ? Result.Imported.REPLICATED : Result.Imported.APPLIED));
+            appendBatch(
+                    batch,
+                    sendReply,
+                    () -> sendReply.accept(
+                            replica.isOnEveryVoter(previousIndex)
+                                    ? Result.Imported.REPLICATED
+                                    : Result.Imported.APPLIED));
         }
     }
 

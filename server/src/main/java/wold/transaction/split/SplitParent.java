@@ -223,7 +223,7 @@ final class SplitParent {
 
         private boolean hasCopiedRows;
 
- /** Whether every voter has the copy, so that the child tolerates the same faults as the parent. */
+        /** Whether every voter has the copy, so that the child tolerates the same faults as the parent. */
         private boolean isChildReplicated;
 
         private boolean isMeasuring;
@@ -256,7 +256,7 @@ final class SplitParent {
 
         private void handleReply(Result result) {
             isChildReplicated |= acceptsLaggingVoter || (result == Result.Imported.REPLICATED && hasCopiedRows);
- hasCopiedRows = !rows.hasUnreadRows();
+            hasCopiedRows = !rows.hasUnreadRows();
             if (isChildReplicated || rows.hasUnreadRows()) {
                 progressMillis = context.timers().getNowMillis();
             }

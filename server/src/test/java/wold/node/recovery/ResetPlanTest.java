@@ -59,7 +59,8 @@ class ResetPlanTest {
                                 List.of(RUNNING_IDS),
                                 createMembers(RUNNING_IDS),
                                 List.of(),
-                                List.of(replica)))
+                                List.of(replica),
+                                List.of()))
                         .toList(),
                 createMembers(RUNNING_IDS),
                 List.of(),
@@ -75,7 +76,15 @@ class ResetPlanTest {
     private static List<ReplicaInventory> createInventories(List<Integer> holderIds, List<Integer> removedIds) {
         return RUNNING_IDS.stream()
                 .map(nodeId -> new ReplicaInventory(
-                        nodeId, 0, 1, 0, List.of(RUNNING_IDS), createMembers(holderIds), removedIds, List.of()))
+                        nodeId,
+                        0,
+                        1,
+                        0,
+                        List.of(RUNNING_IDS),
+                        createMembers(holderIds),
+                        removedIds,
+                        List.of(),
+                        List.of()))
                 .toList();
     }
 }

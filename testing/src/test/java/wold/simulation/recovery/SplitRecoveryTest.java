@@ -1,8 +1,5 @@
 package wold.simulation.recovery;
 
-import wold.transaction.replica.AppliedRange;
-import wold.item.ShardSplit;
-import wold.item.ShardRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scheduler.MILLISECOND;
@@ -15,6 +12,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import wold.item.ShardRanges;
+import wold.item.ShardSplit;
 import wold.node.recovery.ResetPlan;
 import wold.simulation.RecordingClient.Write;
 import wold.simulation.Scenario;
@@ -22,6 +21,7 @@ import wold.simulation.SimulatedCluster;
 import wold.simulation.SimulatedMachine;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.simulation.fault.SplitDriver;
+import wold.transaction.replica.AppliedRange;
 
 /** {@code cluster recover} after two sites lose their disks at a random moment of concurrent splits. */
 class SplitRecoveryTest {
@@ -64,17 +64,26 @@ class SplitRecoveryTest {
             scenario.assertApplied(key, write);
         });
         assertThat(driver.createPlan().orders()).isEmpty();
- assertEachReplicaHasItsSplits(scenario);
- }
+        assertEachReplicaHasItsSplits(scenario);
+    }
 
- /** A stream shard ends where the replica's list says, and starts where the map's does. */
- private static void assertEachReplicaHasItsSplits(Scenario scenario) {
-  ShardRanges ranges = SplitDriver.findNewestRanges(scenario.cluster);
-  ranges.streamDataShards().forEach(shard -> assertThat(scenario.simulation.inspector.listReplicas(shard))
-    .allSatisfy(replica -> assertThat(replica.loop().getNodeLoop().getTransactions().findState(shard).getSplits().getPastSplits())
-       .extracting(AppliedRange.PastSplit::timestamp)
-       .isEqualTo(ranges.getSplits().stream().filter(split -> split.parent() == shard && split.isPublished()).map(ShardSplit::timestamp).toList())));
- }
+    /** A stream shard ends where the replica's list says, and starts where the map's does. */
+    private static void assertEachReplicaHasItsSplits(Scenario scenario) {
+        ShardRanges ranges = SplitDriver.findNewestRanges(scenario.cluster);
+        ranges.streamDataShards()
+                .forEach(shard -> assertThat(scenario.simulation.inspector.listReplicas(shard))
+                        .allSatisfy(replica -> assertThat(replica.loop()
+                                        .getNodeLoop()
+                                        .getTransactions()
+                                        .findState(shard)
+                                        .getSplits()
+                                        .getPastSplits())
+                                .extracting(AppliedRange.PastSplit::timestamp)
+                                .isEqualTo(ranges.getSplits().stream()
+                                        .filter(split -> split.parent() == shard && split.isPublished())
+                                        .map(ShardSplit::timestamp)
+                                        .toList())));
+    }
 
     /** The surviving site has lagged, so its replicas and maps can be in different phases of a split. */
     private static void loseTwoSites(Scenario scenario, SplittableRandom random) {

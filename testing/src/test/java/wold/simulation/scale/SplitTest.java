@@ -1,7 +1,5 @@
 package wold.simulation.scale;
 
-import wold.transaction.protocol.Result;
-import wold.history.WriteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
@@ -19,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.history.WriteRequest;
 import wold.item.Digest;
 import wold.item.HashRange;
 import wold.item.KeyLayout;
@@ -41,6 +40,7 @@ import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.simulation.fault.SplitDriver;
 import wold.transaction.backup.SnapshotClient;
 import wold.transaction.backup.SnapshotResult;
+import wold.transaction.protocol.Result;
 
 /** Shard 0, which has the tokens of {@link Scenario#createTransaction}, splits into itself and {@link #CHILD}. */
 class SplitTest {
@@ -116,11 +116,11 @@ class SplitTest {
         Write write = scenario.createTransaction(scenario.createKey(Scenario.NEIGHBOR_SHARD), hotKey);
 
         Runnable deliverPrepares = cluster.network.addFilter((_, _, type, address) ->
- type == Scenario.PREPARE && !cluster.faultPoints.isArmed() ? MessageFilter.DROP : MessageFilter.PASS);
+                type == Scenario.PREPARE && !cluster.faultPoints.isArmed() ? MessageFilter.DROP : MessageFilter.PASS);
         scenario.sendUntilFault(SITE_A, write, "coordinator.afterFinalPrepare", _ -> {});
- startSplit(Scenario.REMOTE_SHARD);
- waitForPhase(CHILD, Phase.FINISHED);
- deliverPrepares.run();
+        startSplit(Scenario.REMOTE_SHARD);
+        waitForPhase(CHILD, Phase.FINISHED);
+        deliverPrepares.run();
 
         scenario.commitWrite(SITE_A, write);
         scenario.assertApplied(hotKey, write);
@@ -132,7 +132,8 @@ class SplitTest {
         String key = createChildKey(PARENT);
         Write firstWrite = scenario.createPlainWrite(key);
         // Without a request id, the gateway sends it once.
- Write secondWrite = scenario.client.compileWrite(new WriteRequest(1_000, null, List.of(Scenario.createAppend(key))), true);
+        Write secondWrite =
+                scenario.client.compileWrite(new WriteRequest(1_000, null, List.of(Scenario.createAppend(key))), true);
         scenario.commitWrite(SITE_A, firstWrite);
         // After a checkpoint and a restart, the item is only on the disk.
         scenario.scheduler.runFor(65 * SECOND);
@@ -141,10 +142,10 @@ class SplitTest {
         scenario.scheduler.runFor(15 * SECOND);
 
         startSplit(PARENT);
- waitForPhase(CHILD, Phase.COPIED);
- leader.extraDiskLatencyNanos = 600 * Scheduler.MILLISECOND;
- assertThat(scenario.sendOnce(SITE_A, secondWrite)).isInstanceOf(Result.Written.class);
- leader.extraDiskLatencyNanos = 0;
+        waitForPhase(CHILD, Phase.COPIED);
+        leader.extraDiskLatencyNanos = 600 * Scheduler.MILLISECOND;
+        assertThat(scenario.sendOnce(SITE_A, secondWrite)).isInstanceOf(Result.Written.class);
+        leader.extraDiskLatencyNanos = 0;
         waitForPhase(CHILD, Phase.FINISHED);
 
         scenario.assertApplied(key, firstWrite, secondWrite);
