@@ -6,7 +6,9 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.ApiRequest;
 import wold.gateway.http.Response;
+import wold.gateway.api.RequestDigests;
 import wold.load.AdmissionPolicy;
+import wold.transaction.protocol.ResendContext;
 import wold.node.warmup.ShadowRequests.Request;
 
 /** Sends requests to random loops of a {@link ShadowCluster}, and repeats some as a real client would. */
@@ -57,6 +59,15 @@ final class ShadowClient {
     void sendLargeTransactions() {
         ShadowNode node = selectNode();
         requests.listLargeTransactions().forEach(request -> sendRequest(node, request));
+    }
+
+    /** They share a coordinator, so that its queue, its batches and the buckets of its ledger's index overflow. */
+    void sendBacklog(int count) {
+        ShadowNode node = selectNode();
+        var digests = new RequestDigests();
+        for (int index = 0; index < count; index++) {
+            sendRequest(node, requests.createTransaction(token -> node.node.getMap().topology().getRanges().getShardOfToken(digests.digestToken(token)) == 0));
+        }
     }
 
     void sendRequest(Request request) {
@@ -119,6 +130,11 @@ final class ShadowClient {
         @Override
         public @Nullable CharSequence getInvocationId() {
             return new AsciiString(new UUID(cluster.random.nextLong(), cluster.random.nextLong()).toString());
+        }
+
+        @Override
+        public ResendContext getResendContext() {
+            return new ResendContext(cluster.getWallMillis() / 1000);
         }
 
         @Override

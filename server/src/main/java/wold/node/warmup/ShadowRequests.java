@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import wold.gateway.signature.SignatureHeaders;
 import wold.item.ConflictMode;
 
@@ -57,7 +59,7 @@ final class ShadowRequests {
         int record = random.nextInt(100) < 2 ? random.nextInt(HOT_RECORD_COUNT) : random.nextInt(RECORD_COUNT);
         int permille = random.nextInt(1000);
         if (permille < 880) {
-            return createTransaction(record);
+            return createTransaction(record, createToken());
         } else if (permille < 980) {
             String projection = random.nextBoolean() ? "" : ",'ProjectionExpression':'#n'," + formatNames("n");
             return createRequest("GetItem", "{" + formatKey(record) + ",'ConsistentRead':true" + projection + "}", "");
@@ -79,7 +81,7 @@ final class ShadowRequests {
     }
 
     /** Consecutive records keep the keys distinct. Each has up to two operations, which share a participant. */
-    private Request createTransaction(int firstRecord) {
+    private Request createTransaction(int firstRecord, String token) {
         int operationCount = 2 + random.nextInt(random.nextInt(10) == 0 ? MAX_OPERATION_COUNT - 2 : 4);
         var operations = new StringJoiner(",");
         int record = firstRecord;
@@ -91,7 +93,13 @@ final class ShadowRequests {
             record += index == 0 ? 0 : 1 + random.nextInt(RECORD_COUNT / MAX_OPERATION_COUNT);
             operations.add(formatRecordOperation(record));
         }
-        return createTransactionRequest(operations);
+        return createTransactionRequest(operations, token);
+    }
+
+    /** Returns a transaction whose token satisfies {@code isSuitable}. */
+    Request createTransaction(Predicate<String> isSuitable) {
+        String token = Stream.generate(this::createToken).filter(isSuitable).findFirst().orElseThrow();
+        return createTransaction(random.nextInt(RECORD_COUNT), token);
     }
 
     /** Returns transactions that put about 600 KB under one partition key. */
@@ -103,13 +111,16 @@ final class ShadowRequests {
                 operations.add("{'Put':{'TableName':'entries','Item':{'id':{'S':'large'},'sequence':{'S':'"
                         + transaction + "-" + index + "'},'data':{'S':'" + BASE64_TEXT.repeat(16) + "'}}}}");
             }
-            requests.add(createTransactionRequest(operations));
+            requests.add(createTransactionRequest(operations, createToken()));
         }
         return requests;
     }
 
-    private Request createTransactionRequest(StringJoiner operations) {
-        String token = new UUID(random.nextLong(), random.nextLong()).toString();
+    private String createToken() {
+        return new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+
+    private Request createTransactionRequest(StringJoiner operations, String token) {
         String body = "{'TransactItems':[" + operations + "],'ClientRequestToken':'" + token + "'}";
         return createRequest("TransactWriteItems", body, token);
     }

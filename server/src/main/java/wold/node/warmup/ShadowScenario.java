@@ -12,6 +12,7 @@ final class ShadowScenario implements AutoCloseable {
     private static final int REQUESTS_PER_STEP = 4;
     private static final int BUSY_REQUESTS_PER_STEP = 12;
     private static final int BURST_REQUEST_COUNT = 300;
+    private static final int BACKLOG_REQUEST_COUNT = 900;
     private static final int DOWN_MILLIS = 1500;
     private static final int ELECTION_MILLIS = 450;
     private static final int RETURN_TIMEOUT_MILLIS = 10_000;
@@ -142,6 +143,10 @@ final class ShadowScenario implements AutoCloseable {
     private void injectFault(Fault fault, int nodeIndex) {
         // Fills the batches, frames and logs whose limits a real failover reaches.
         client.sendLargeTransactions();
+        if (fault == Fault.ISOLATE_SITE) {
+            client.sendBacklog(BACKLOG_REQUEST_COUNT);
+            runSteps(POLL_MILLIS, REQUESTS_PER_STEP);
+        }
         runSteps(2 * ShadowCluster.STEP_MILLIS, BURST_REQUEST_COUNT);
         runSteps(cluster.random.nextInt(60), REQUESTS_PER_STEP);
         switch (fault) {
