@@ -22,6 +22,8 @@ public final class EligibilityMeter {
     private static final int RECOVERED_WAIT_PERCENT = 15;
     private static final int CONTENDED_WAIT_PERCENT = 25;
     private static final int STARVED_WAIT_PERCENT = 40;
+    /** A follower may need so little CPU that it rarely waits, although other processes still fill the cores. */
+    private static final double MAX_RECOVERED_CORE_UTILIZATION = 0.97;
     /** Single samples of a contended follower can look healthy. */
     private static final long CONTENTION_HOLD_NANOS = MILLISECONDS.toNanos(1_500);
     /** The delay ends when the leaders have left. Within this time, the controller has recorded that in the map. */
@@ -35,6 +37,7 @@ public final class EligibilityMeter {
     private final int[] waitPercents = new int[SAMPLE_COUNT];
     private ResourceMeter resourceMeter = ResourceMeter.NONE;
     private ThreadTimes sampledTimes = new ThreadTimes(0, 0);
+    private boolean wasStarved;
     private int sampleIndex;
     private int medianWaitPercent;
     private long nextSampleNanos = Long.MIN_VALUE;
@@ -60,7 +63,9 @@ public final class EligibilityMeter {
         boolean isContended = nowNanos < contendedUntilNanos;
         if (isQueueing && medianWaitPercent >= STARVED_WAIT_PERCENT) {
             starvedUntilNanos = nowNanos + STARVATION_HOLD_NANOS;
+            wasStarved = true;
         } else if (!isContended) {
+            wasStarved = false;
             starvedUntilNanos = nowNanos;
         }
         highLagStartNanos =
@@ -87,7 +92,8 @@ public final class EligibilityMeter {
         medianWaitPercent = sortedPercents[SAMPLE_COUNT / 2];
         // If all nodes lose their cores at once, a follower reports that one sample before its leader is starved.
         if (medianWaitPercent >= (nowNanos < contendedUntilNanos ? RECOVERED_WAIT_PERCENT : CONTENDED_WAIT_PERCENT)
-                || sortedPercents[SAMPLE_COUNT / 2 + 1] >= STARVED_WAIT_PERCENT) {
+                || sortedPercents[SAMPLE_COUNT / 2 + 1] >= STARVED_WAIT_PERCENT
+ || (wasStarved && resourceMeter.getCoreUtilization() > MAX_RECOVERED_CORE_UTILIZATION)) {
             contendedUntilNanos = nowNanos + CONTENTION_HOLD_NANOS;
         }
     }

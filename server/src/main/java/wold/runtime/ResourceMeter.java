@@ -29,4 +29,9 @@ public interface ResourceMeter {
     ThreadTimes readThreadTimes();
 
     DiskUsage getDiskUsage();
+
+    /** Returns how busy all processes have recently kept the node's cores, from 0 to 1. */
+    default double getCoreUtilization() {
+        return 0;
+    }
 }

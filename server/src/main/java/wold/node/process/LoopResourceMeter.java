@@ -9,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import wold.runtime.ResourceMeter;
 
 /** The resource usage of one loop's thread and of the node's data directory. */
@@ -21,8 +22,10 @@ final class LoopResourceMeter implements ResourceMeter {
     private final JvmTimeAccount account = new JvmTimeAccount();
     private final LoopThread thread;
     private final DiskMeter diskMeter;
+    private final DoubleSupplier coreUtilization;
 
-    LoopResourceMeter(LoopThread thread, DiskMeter diskMeter) {
+    LoopResourceMeter(LoopThread thread, DiskMeter diskMeter, DoubleSupplier coreUtilization) {
+        this.coreUtilization = coreUtilization;
         this.thread = thread;
         this.diskMeter = diskMeter;
     }
@@ -39,6 +42,11 @@ final class LoopResourceMeter implements ResourceMeter {
                         - system.getProcessCpuTime() / system.getAvailableProcessors(),
                 MILLISECONDS.toNanos(compiler.getTotalCompilationTime()),
                 MILLISECONDS.toNanos(pauseMillis)));
+    }
+
+    @Override
+    public double getCoreUtilization() {
+        return coreUtilization.getAsDouble();
     }
 
     @Override

@@ -35,7 +35,7 @@ final class SlowdownMeter {
         this.node = node;
         this.loops = loops;
         meters = loops.stream()
-                .map(loop -> new LoopResourceMeter(loop.thread, diskMeter))
+                .map(loop -> new LoopResourceMeter(loop.thread, diskMeter, () -> 0))
                 .toList();
     }
 
