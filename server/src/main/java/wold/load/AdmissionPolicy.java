@@ -49,6 +49,7 @@ public final class AdmissionPolicy {
     /** The rank of the request that is being dispatched. Otherwise 0, so the node's own requests are never refused. */
     private double currentRank;
 
+    private boolean isStarvedFollower;
     private double refusedShare;
     private double refusedFirstAttemptShare;
 
@@ -134,7 +135,16 @@ public final class AdmissionPolicy {
                 : context.random().nextDouble();
         boolean isRefused = rank >= levels.getCommonLevel();
         currentRank = isRefused ? 0 : rank;
+        if (isRefused && isStarvedFollower && !levels.hasCongestedPeer()) {
+            // The leaders have capacity, so another gateway would serve the request in time.
+            return countRefusal(Refusal.STARVED_GATEWAY);
+        }
         return isRefused ? refuseRank(rank) : null;
+    }
+
+    /** Says whether this loop lacks a core, and leads no shard. */
+    public void setStarvedFollower(boolean isStarved) {
+        isStarvedFollower = isStarved;
     }
 
     public void clearRank() {

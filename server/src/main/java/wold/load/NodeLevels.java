@@ -46,6 +46,10 @@ public final class NodeLevels {
         return lowestLevel;
     }
 
+    boolean hasCongestedPeer() {
+        return !reportsByNodeId.isEmpty();
+    }
+
     double getOwnLevel() {
         return ownLevel;
     }

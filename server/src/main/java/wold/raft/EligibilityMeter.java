@@ -93,7 +93,7 @@ public final class EligibilityMeter {
         // If all nodes lose their cores at once, a follower reports that one sample before its leader is starved.
         if (medianWaitPercent >= (nowNanos < contendedUntilNanos ? RECOVERED_WAIT_PERCENT : CONTENDED_WAIT_PERCENT)
                 || sortedPercents[SAMPLE_COUNT / 2 + 1] >= STARVED_WAIT_PERCENT
- || (wasStarved && resourceMeter.getCoreUtilization() > MAX_RECOVERED_CORE_UTILIZATION)) {
+                || (wasStarved && resourceMeter.getCoreUtilization() > MAX_RECOVERED_CORE_UTILIZATION)) {
             contendedUntilNanos = nowNanos + CONTENTION_HOLD_NANOS;
         }
     }

@@ -166,6 +166,16 @@ class LoadControlTest {
     }
 
     @Test
+    void starvedFollowerSendsClientsElsewhereUnlessALeaderIsCongested() {
+        policy.setStarvedFollower(true);
+        assertThat(policy.checkRank(true, AdmissionPolicy.MIN_IN_FLIGHT_COUNT)).isNull();
+        runTicks(30, 100, 0);
+        assertThat(policy.checkRank(true, AdmissionPolicy.MIN_IN_FLIGHT_COUNT)).isEqualTo(Refusal.STARVED_GATEWAY);
+        levels.recordLevel(FIRST_LEADER_ID, 0.2);
+        assertThat(policy.checkRank(true, AdmissionPolicy.MIN_IN_FLIGHT_COUNT)).isEqualTo(Refusal.ADMISSION_LEVEL);
+    }
+
+    @Test
     void refusesLargeSpilledOutcomesBeforeSmallOnes() {
         assertThat(policy.checkSpilledOutcome(100_000, 10_000_000, 4_000_000)).isEqualTo(Refusal.OUTCOME_STORAGE);
         assertThat(policy.checkSpilledOutcome(1_000, 10_000_000, 4_000_000)).isNull();

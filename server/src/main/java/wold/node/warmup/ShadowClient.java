@@ -5,11 +5,11 @@ import java.util.ArrayDeque;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.api.ApiRequest;
-import wold.gateway.http.Response;
 import wold.gateway.api.RequestDigests;
+import wold.gateway.http.Response;
 import wold.load.AdmissionPolicy;
-import wold.transaction.protocol.ResendContext;
 import wold.node.warmup.ShadowRequests.Request;
+import wold.transaction.protocol.ResendContext;
 
 /** Sends requests to random loops of a {@link ShadowCluster}, and repeats some as a real client would. */
 final class ShadowClient {
@@ -66,7 +66,11 @@ final class ShadowClient {
         ShadowNode node = selectNode();
         var digests = new RequestDigests();
         for (int index = 0; index < count; index++) {
-            sendRequest(node, requests.createTransaction(token -> node.node.getMap().topology().getRanges().getShardOfToken(digests.digestToken(token)) == 0));
+            sendRequest(
+                    node,
+                    requests.createTransaction(token ->
+                            node.node.getMap().topology().getRanges().getShardOfToken(digests.digestToken(token))
+                                    == 0));
         }
     }
 

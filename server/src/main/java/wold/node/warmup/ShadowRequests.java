@@ -98,7 +98,10 @@ final class ShadowRequests {
 
     /** Returns a transaction whose token satisfies {@code isSuitable}. */
     Request createTransaction(Predicate<String> isSuitable) {
-        String token = Stream.generate(this::createToken).filter(isSuitable).findFirst().orElseThrow();
+        String token = Stream.generate(this::createToken)
+                .filter(isSuitable)
+                .findFirst()
+                .orElseThrow();
         return createTransaction(random.nextInt(RECORD_COUNT), token);
     }
 
