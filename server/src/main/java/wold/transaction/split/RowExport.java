@@ -50,8 +50,11 @@ final class RowExport {
         return List.copyOf(keySpaceIds);
     }
 
+    /** Ignores the shard's own rows, such as a snapshot's before-images, whose keys have no hash. */
     void recordChange(ItemChange change) {
-        if (change.isWrite() && range.containsHash((int) KeyLayout.getPrefix(change.key()))) {
+        if (change.isWrite()
+                && HashRange.ALL_KEYS.contains(change.key())
+                && range.containsHash((int) KeyLayout.getPrefix(change.key()))) {
             var write = new ItemChange(change.key(), true, change.value());
             ItemChange replaced = changesByKey.put(ByteBuffer.wrap(write.key()), write);
             changedBytes += getByteCount(write) - (replaced == null ? 0 : getByteCount(replaced));
