@@ -8,6 +8,6 @@ That removed its range row, and any other state row with a later key. After a re
 
 **Fix.** Only keys of user tables are copied. The archive had the same fault in its stream of all tables; no other listener receives these rows.
 
-**Why so rare.** The simulator has few shards, so one's upper half seldom lies that near hash 0. With 120 shards, one always does.
+**Why so rare.** The simulator has few shards, so one's upper half seldom lies that near hash 0. With 120 shards, the value lies in one of the first few, and in the upper half of its first or a later split.
 
 **Test.** `RowExportTest`, and the mutation `SPLIT_OMITS_STATE_ROWS`.

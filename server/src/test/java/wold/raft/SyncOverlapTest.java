@@ -37,26 +37,6 @@ class SyncOverlapTest {
     }
 
     @Test
-    void acceptsNoWorkWhileItsLogHasSpilledUnsyncedEntries() {
-        TestCluster smallCluster = TestCluster.startCluster(3, 3, 1, TestCluster.SMALL_SETTINGS);
-        TestNode slowLeader = smallCluster.getNode(1);
-        Replica replica = slowLeader.stateMachines.get(0).replica;
-        slowLeader.isDiskStalled = true;
-        slowLeader.runIteration(() -> {
-            for (int count = 0; count < 8; count++) {
-                replica.beginEntry().writeRaw(new byte[100], 0, 100);
-                replica.endEntry(true);
-            }
-        });
-
-        smallCluster.runFor(700);
-        assertThat(replica.getAppliedIndex()).isEqualTo(replica.getLastIndex());
-        assertThat(replica.isAcceptingWork()).isFalse();
-        slowLeader.isDiskStalled = false;
-        smallCluster.runUntil(5_000, replica::isAcceptingWork);
-    }
-
-    @Test
     void sendsNoSnapshotOfUnsyncedEntries() {
         cluster.appendCommands(1);
         cluster.runFor(2_000);

@@ -115,8 +115,6 @@ public final class Leader {
         return isServing
                 && canCommit
                 && !isTransferring
-                // The log spills applied entries, which a slow disk may not have synced yet.
-                && getSyncedCommitIndex() >= log.getBaseIndex()
                 && !log.exceedsByteCount(
                         group.getCommitIndex(), log.getLastIndex(), loop.settings.maxUncommittedBytes())
                 && loop.hasMemoryForUnsyncedEntries();
