@@ -48,6 +48,11 @@ public final class OpenLoad {
         /** The refusals of transactions that had neither their gateway nor any shard on {@link #slowMachine}. */
         public int unrelatedRefusalCount;
 
+        /** The transactions whose first token, items and gateway avoid {@link #slowMachine}. */
+        int unrelatedArrivalCount;
+
+        int unrelatedOnTimeCount;
+
         Phase(long durationNanos) {
             this.durationNanos = durationNanos;
         }
@@ -59,9 +64,13 @@ public final class OpenLoad {
         public double getOnTimeShare() {
             return (double) onTimeCount / arrivalCount;
         }
+
+        public double getUnrelatedOnTimeShare() {
+            return (double) unrelatedOnTimeCount / unrelatedArrivalCount;
+        }
     }
 
-    private record Transaction(Phase phase, int loopIndex, List<Operation> operations, long arrivalNanos) {}
+    private record Transaction(Phase phase, int loopIndex, List<Operation> operations, long arrivalNanos, boolean isUnrelated) {}
 
     public final Scheduler scheduler = new Scheduler(1, null);
     public final SimulatedCluster cluster;
@@ -146,15 +155,18 @@ public final class OpenLoad {
                     .mapToObj(createOperation)
                     .toList();
             phase.arrivalCount++;
-            sendNewToken(new Transaction(
-                    phase, scheduler.random.nextInt(inFlightCountByLoop.length), operations, scheduler.getNanos()));
+            int loopIndex = scheduler.random.nextInt(inFlightCountByLoop.length);
+            Digest token = drawToken();
+            boolean isUnrelated = !usesSlowMachine(loopIndex, operations, token);
+            phase.unrelatedArrivalCount += isUnrelated ? 1 : 0;
+            sendRequest(new Transaction(phase, loopIndex, operations, scheduler.getNanos(), isUnrelated), token, 0);
             scheduler.runFor((long) (scheduler.random.nextExponential() * SECOND / ratePerSecond));
         }
         return phase;
     }
 
-    private void sendNewToken(Transaction transaction) {
-        sendRequest(transaction, new Digest(scheduler.random.nextLong(), scheduler.random.nextLong()), 0);
+    private Digest drawToken() {
+        return new Digest(scheduler.random.nextLong(), scheduler.random.nextLong());
     }
 
     private void sendRequest(Transaction transaction, Digest token, int retryCount) {
@@ -190,13 +202,14 @@ public final class OpenLoad {
         long elapsedNanos = scheduler.getNanos() - transaction.arrivalNanos;
         if (result instanceof Result.Committed) {
             transaction.phase.onTimeCount += elapsedNanos <= SECOND ? 1 : 0;
+            transaction.phase.unrelatedOnTimeCount += transaction.isUnrelated && elapsedNanos <= SECOND ? 1 : 0;
         } else if (result instanceof Result.Cancelled && elapsedNanos < 5 * SECOND) {
-            scheduler.scheduleTask(0, () -> sendNewToken(transaction));
+            scheduler.scheduleTask(0, () -> sendRequest(transaction, drawToken(), 0));
         } else if (failsOver && result instanceof Result.Unknown && elapsedNanos < SECOND) {
             scheduler.scheduleTask(BACKOFF_NANOS, () -> sendRequest(transaction, token, retryCount + 1));
         } else if (result instanceof Result.Refused) {
             transaction.phase.refusalCount++;
-            transaction.phase.unrelatedRefusalCount += usesSlowMachine(transaction, token) ? 0 : 1;
+            transaction.phase.unrelatedRefusalCount += usesSlowMachine(transaction.loopIndex, transaction.operations, token) ? 0 : 1;
             long delayNanos = scheduler.random.nextLong(BACKOFF_NANOS << retryCount);
             if (elapsedNanos + delayNanos < SECOND) {
                 scheduler.scheduleTask(delayNanos, () -> sendRequest(transaction, token, retryCount + 1));
@@ -204,10 +217,10 @@ public final class OpenLoad {
         }
     }
 
-    private boolean usesSlowMachine(Transaction transaction, Digest token) {
+    private boolean usesSlowMachine(int loopIndex, List<Operation> operations, Digest token) {
         IntStream shards = IntStream.concat(
                 IntStream.of(RANGES.getShardOfToken(token)),
-                transaction.operations.stream().mapToInt(operation -> RANGES.getShardOfKey(operation.key())));
-        return cluster.machines.get(transaction.loopIndex).equals(slowMachine) || shards.anyMatch(slowShards::get);
+                operations.stream().mapToInt(operation -> RANGES.getShardOfKey(operation.key())));
+        return cluster.machines.get(loopIndex).equals(slowMachine) || shards.anyMatch(slowShards::get);
     }
 }
