@@ -115,6 +115,8 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [scaling](scaling.md): What more nodes and membership changes cost under load.
 - [forwarding](forwarding.md): Messages take indirect paths, so that a node has few links.
 - [thousand-machines](thousand-machines.md): Relays, collectors and small nodes for 1,000 one-core machines.
+- [one-slow-node](one-slow-node.md): A slow node closed every coordinator's window, and stayed an entry node.
+- [rehearsals-of-0.4.0](rehearsals-of-0.4.0.md): The fault schedule, power losses, growth and the large targets on separate machines.
 - [site-grid](site-grid.md): A grid of machines replaces dedicated relays; the packet roofline.
 - [four-billion-items](four-billion-items.md): The limits that the full data size showed, and the runs on 96 machines.
 - [forty-eight-cores](forty-eight-cores.md): The layouts and settings that were tried for 150,000/s on 48 cores.

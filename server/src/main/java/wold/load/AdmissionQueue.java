@@ -13,8 +13,8 @@ import wold.time.Clock;
  * <ul>
  *   <li>The budget bounds the estimated CPU time of the writes that one iteration starts. Iterations stay short under any
  *       backlog, and so does the time for which a mark is held.
- *   <li>The window bounds the unfinished writes by the number that finished recently. It closes when a follower, a link or
- *       another participant is the bottleneck.
+ *   <li>The window bounds the unfinished writes by the number that finished recently. It closes when a follower or a link is
+ *       the bottleneck.
  * </ul>
  *
  * <p>Writes also wait while they are ahead of the running checkpoint.

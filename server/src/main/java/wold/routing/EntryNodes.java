@@ -2,6 +2,7 @@ package wold.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import org.agrona.collections.Hashing;
 import wold.time.Clock;
 
 /**
@@ -10,6 +11,9 @@ import wold.time.Clock;
  */
 final class EntryNodes {
     private static final long MIN_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+    /** A slow link or a busy site delays all entry nodes about equally, and a change of the hop would gain nothing. */
+    private static final int MIN_DELAY_FACTOR = 4;
 
     private final int[] entryIds;
     private final int[] fallbackIds;
@@ -26,10 +30,13 @@ final class EntryNodes {
         this.links = links;
     }
 
-    /** Returns {@code preferredId} unless it is suspected or declines to forward, and another node is a better hop. */
+    /** Returns {@code preferredId} unless it is suspected, slow or declines to forward, and another node is a better hop. */
     int selectHop(int preferredId, int destinationId) {
         if (isUsable(preferredId, destinationId)) {
-            return preferredId;
+            long delayNanos = links.delayNanos().applyAsLong(preferredId);
+            return delayNanos > SiteGrid.SLOW_DELAY_NANOS
+                    ? selectFasterHop(preferredId, destinationId, delayNanos / MIN_DELAY_FACTOR)
+                    : preferredId;
         }
         for (int nodeId : entryIds) {
             if (isUsable(nodeId, destinationId)) {
@@ -37,6 +44,19 @@ final class EntryNodes {
             }
         }
         return selectReachableHop(preferredId);
+    }
+
+    /** The search starts at an index that depends on {@code destinationId}, so that the other entry nodes share the load. */
+    private int selectFasterHop(int slowId, int destinationId, long maxDelayNanos) {
+        int startIndex = Math.floorMod(Hashing.hash(destinationId), entryIds.length);
+        for (int offset = 0; offset < entryIds.length; offset++) {
+            int nodeId = entryIds[(startIndex + offset) % entryIds.length];
+            long delayNanos = links.delayNanos().applyAsLong(nodeId);
+            if (delayNanos >= 0 && delayNanos <= maxDelayNanos && isUsable(nodeId, destinationId)) {
+                return nodeId;
+            }
+        }
+        return slowId;
     }
 
     private boolean isUsable(int hopId, int destinationId) {

@@ -19,7 +19,7 @@ import org.agrona.collections.Int2IntHashMap;
  */
 final class SiteGrid {
     /** A shorter delay of a relay's round trips is mostly the wait of the pings for their frames, and is ignored. */
-    private static final long SLOW_DELAY_NANOS = MILLISECONDS.toNanos(100);
+    static final long SLOW_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
     private final int ownId;
     private final LinkStates links;

@@ -84,6 +84,19 @@ class ForwardingTableTest {
     }
 
     @Test
+    void entersSiteAroundASlowNodeUnlessTheOthersAreSlowToo() {
+        createTables(Topologies.createMembers(10));
+        assertThat(findPath(1, 29)).containsExactly(2, 29);
+
+        delayMillisByNodeId.put(2, 150);
+        assertThat(findPath(1, 29)).hasSize(2).doesNotContain(2);
+        assertThat(findPath(1, 2)).containsExactly(2);
+
+        defaultDelayMillis = 60;
+        assertThat(findPath(1, 29)).containsExactly(2, 29);
+    }
+
+    @Test
     void nodeOfSmallSiteSpreadsItsMessagesOverItsReplicaPeers() {
         List<Member> members = Topologies.createMembers(10);
         members.removeIf(member -> member.site().equals("c") && member.id() > 12);

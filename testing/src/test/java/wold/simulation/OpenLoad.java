@@ -70,7 +70,8 @@ public final class OpenLoad {
         }
     }
 
-    private record Transaction(Phase phase, int loopIndex, List<Operation> operations, long arrivalNanos, boolean isUnrelated) {}
+    private record Transaction(
+            Phase phase, int loopIndex, List<Operation> operations, long arrivalNanos, boolean isUnrelated) {}
 
     public final Scheduler scheduler = new Scheduler(1, null);
     public final SimulatedCluster cluster;
@@ -209,7 +210,8 @@ public final class OpenLoad {
             scheduler.scheduleTask(BACKOFF_NANOS, () -> sendRequest(transaction, token, retryCount + 1));
         } else if (result instanceof Result.Refused) {
             transaction.phase.refusalCount++;
-            transaction.phase.unrelatedRefusalCount += usesSlowMachine(transaction.loopIndex, transaction.operations, token) ? 0 : 1;
+            transaction.phase.unrelatedRefusalCount +=
+                    usesSlowMachine(transaction.loopIndex, transaction.operations, token) ? 0 : 1;
             long delayNanos = scheduler.random.nextLong(BACKOFF_NANOS << retryCount);
             if (elapsedNanos + delayNanos < SECOND) {
                 scheduler.scheduleTask(delayNanos, () -> sendRequest(transaction, token, retryCount + 1));

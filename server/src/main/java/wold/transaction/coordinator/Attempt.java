@@ -13,6 +13,7 @@ import wold.ledger.RecordOrigin;
 import wold.load.Refusal;
 import wold.runtime.Invariants;
 import wold.time.TimestampClock;
+import wold.transaction.loop.Admission;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.EntryPlan;
@@ -115,6 +116,9 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     int timerId;
     boolean watermarkQueued;
 
+    /** Whether it counts toward the window of unfinished writes of its loop. */
+    private boolean isInWindow;
+
     int retryLatencyMillis;
     private Phase phase;
 
@@ -194,6 +198,13 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     Position getId() {
         return new Position(leader.shard, term, index);
+    }
+
+    void setInWindow(Admission admission, boolean newIsInWindow) {
+        if (newIsInWindow != isInWindow) {
+            isInWindow = newIsInWindow;
+            admission.addUndecided(isInWindow ? 1 : -1);
+        }
     }
 
     boolean hasToken(Digest token) {

@@ -252,7 +252,7 @@ public final class AttemptDecider {
         attempt.recordDecision(outcome, decisionIndex);
         timers.cancelTask(attempt.timerId, attempt);
         attempt.setReservedBytes(memory, 0);
-        admission.addUndecided(-1);
+        attempt.setInWindow(admission, false);
         outcomes.countOutcome(outcome);
         attempt.answerInspections();
         if (isAwaited) {

@@ -41,6 +41,12 @@ public final class Coordinator implements PlainAttempts.Starter {
     private static final int UNDECIDED_CHECK_MILLIS = 30;
     private static final int MAX_VOTE_TIMEOUT_MILLIS = 90_000;
 
+    /**
+     * An attempt that waits only for its participants leaves the window of unfinished writes at this age, before that closes. A slow
+     * participant reports its own admission level, and a closed window would also refuse the writes that do not need it.
+     */
+    private static final int PARTICIPANT_WAIT_MILLIS = 250;
+
     private final LoopContext context;
     private final Router router;
     private final TimerWheel timers;
@@ -109,7 +115,7 @@ public final class Coordinator implements PlainAttempts.Starter {
             Attempt attempt =
                     addAttempt(leader, new Position(leader.shard, stored.term(), stored.index()), stored.begin());
             if (stored.decision() == null) {
-                admission.addUndecided(1);
+                attempt.setInWindow(admission, true);
                 for (Part part : attempt.parts) {
                     sendToPart(attempt, part);
                 }
@@ -134,9 +140,7 @@ public final class Coordinator implements PlainAttempts.Starter {
         leader.attempts.sweepElements(attempt -> {
             attempts.removeAttempt(attempt);
             attempt.setReservedBytes(memory, 0);
-            if (attempt.outcome == null) {
-                admission.addUndecided(-1);
-            }
+            attempt.setInWindow(admission, false);
             decider.requestRetries(attempt);
             return true;
         });
@@ -194,7 +198,7 @@ public final class Coordinator implements PlainAttempts.Starter {
         attempt.firstCaller = caller;
         attempt.retryLatencyMillis = submit.roundTripMillis();
         attempt.reportsTentative = abandonedAttempt != null || leader.canUseNotice(caller);
-        admission.addUndecided(1);
+        attempt.setInWindow(admission, true);
         prepares.sendFirstPrepares(attempt, operations);
         context.reachFaultPoint("coordinator.afterBeginAppended");
         return attempt;
@@ -297,6 +301,10 @@ public final class Coordinator implements PlainAttempts.Starter {
     private void checkAttempt(Attempt attempt) {
         if (attempt.outcome != null || !attempt.leader.isServing()) {
             return;
+        }
+        if (timers.getNowMillis() - attempt.startMillis >= PARTICIPANT_WAIT_MILLIS
+                && attempt.leader.isCommitted(attempt.index)) {
+            attempt.setInWindow(admission, false);
         }
         if (attempt.mayTimeOut() && hasTimedOut(attempt)) {
             extendNextTimeout(attempt);

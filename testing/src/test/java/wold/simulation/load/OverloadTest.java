@@ -103,6 +103,31 @@ class OverloadTest {
         assertThat(phase.getOnTimeShare()).isGreaterThan(0.7);
     }
 
+    @Test
+    void refusesNoUnrelatedTransactionWhileAParticipantTimesOut() {
+        var load = new OpenLoad(4, 2);
+        load.slowMachine.stepCostNanos *= 10;
+        Phase phase = load.runPhase(SUSTAINED_RATE, 3 * SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(phase.refusalCount).isPositive();
+        assertThat(phase.unrelatedRefusalCount).isZero();
+    }
+
+    @Test
+    void forwardsUnrelatedTransactionsAroundAStallingNode() {
+        var load = new OpenLoad(4, 2);
+        for (long millis = 0; millis < 4_000; millis += 700) {
+            load.scheduler.scheduleTask(
+                    millis * MILLISECOND, () -> load.slowMachine.getProcess().pauseFor(600 * MILLISECOND));
+        }
+        load.runPhase(SUSTAINED_RATE, 2 * SECOND);
+        Phase phase = load.runPhase(SUSTAINED_RATE, SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(phase.getUnrelatedOnTimeShare()).isGreaterThan(0.97);
+    }
+
     /** The leader's checkpoints alone sustain 1.7 times the base rate. Its merges start after about 25 s of overload. */
     private static void assertRecoveryOnAStarvedCheckpointThread(long overloadNanos) {
         int baseRate = 300;
