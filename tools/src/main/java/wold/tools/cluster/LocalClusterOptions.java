@@ -33,8 +33,8 @@ public record LocalClusterOptions(
             false);
 
     private static final int MIN_CORES_FOR_TWO_NODES = 8;
-    /** A seventh loop raises the median latency at half load by 1.5 ms (journal/loop-period.md). */
-    private static final int MAX_AUTOMATIC_LOOP_COUNT = 6;
+    /** Six loops saturate before 12 cores do (journal/leader-saturation.md). */
+    private static final int MAX_AUTOMATIC_LOOP_COUNT = 8;
 
     private static final int MAX_AUTOMATIC_SITE_MEMORY_MIB = 16 << 10;
 
@@ -77,10 +77,10 @@ public record LocalClusterOptions(
         return replicaCount > 3 || Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_TWO_NODES ? 2 : 1;
     }
 
-    /** Each site can use half of the cores, because the leader site does about half of the work. */
+    /** The leader site does about half of the work, and its loops need spare time to drain a backlog. */
     Resources computeResources() {
         int siteNodeCount = computeNodesPerSite();
-        int siteCoreCount = Runtime.getRuntime().availableProcessors() / 2;
+        int siteCoreCount = Runtime.getRuntime().availableProcessors() * 2 / 3;
         long siteMemoryMib = Math.min(Resources.getMachineMemoryMib() / 6, MAX_AUTOMATIC_SITE_MEMORY_MIB);
         return new Resources(
                 loopCount != AUTOMATIC
