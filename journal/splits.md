@@ -11,14 +11,15 @@ that covers both shards, and a rule for replicas that miss the split. Through th
 
 **Attempts without a timeout get a no vote.** The first design proved by fences and watermarks that none remains. A no vote that abandons the attempt is the rule for dropped tables again.
 
-**A new replica must prove that it never voted.** Otherwise it is incomplete, and the child's first election needs every node. `NewGroupBound` records the group count that the node
-saw under its present disk identity. With that bound only in memory, and no check that the nodes are live, 8 of 300 seeds left a child without a leader.
+**The child is founded like an initial shard.** Its first election therefore needs every voter, and 8 of 300 seeds left a child without a leader. The first remedy, in 75bb87eb, let a replica count at once
+if its node had logged a lower group count under the same disk identity. It was unsafe: two machines that ran one node both held that proof, skipped the recovery that fences a disk, and led the same group (seed 5,006,366). It was removed.
 
-**A stalled split is abandoned.** With the bound, 2 of 600 seeds still left a child leaderless for good: a site was destroyed while another voter was unproven, or two voters were incomplete after the third had campaigned.
+**A stalled split is abandoned.** Even with that proof, 2 of 600 seeds left a child leaderless: a site was destroyed while another voter was unproven, or two voters were incomplete after the third had campaigned.
 Its moves and `remove-node` then never ended. Creating the child again in a new generation would leave no unused id, but shares its terms with `cluster recover`, and needs the lost site back. It was not built.
 An abandoned id costs about 20 bytes of the map, and automatic splits back off so that a lasting cause uses few.
 
 **Every voter has the copy before the handover.** Otherwise the child tolerates fewer faults than its parent did, and `cluster recover` can restart it from a partial copy.
+Raft's notion of a caught-up voter allows some lag, and lost old items in 6 of 400 simulated recoveries. With the index of the last batch, none of 1,200 did.
 
 **Ordinals follow publication.** In id order, a child that is published late would renumber the others during a backup.
 

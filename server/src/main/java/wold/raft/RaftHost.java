@@ -40,8 +40,10 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     /** This mean lag is well below the lag at which admission control starts to refuse requests. */
     private static final long MAX_MEAN_LAG_NANOS = 4_000_000;
 
+    /** Data format 4 allows this log record, which belongs to no group and has no effect. */
+    private static final int UNUSED_RECORD_FORMAT = 64;
+
     private final RaftLoop loop;
-    private final NewGroupBound newGroups;
 
     /** Includes removed groups, which keep their hard state. */
     private final List<RaftGroup> groups = new ArrayList<>();
@@ -82,7 +84,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
                 groupCount,
                 settings);
 
-        this.newGroups = new NewGroupBound(loop);
         this.maintenanceRotation = new GroupRotation(
                 groups,
                 RETRIES_PER_MAINTENANCE * settings.retryNanos(),
@@ -117,12 +118,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             if (group != null) {
                 group.lifecycle.loadReplica();
             } else if (shard % loop.context.loopCount() == loop.context.loopIndex() && isInitialVoter(shard)) {
-                group = getOrCreateGroup(shard);
-                // No earlier process of this node can have voted in the group.
-                if (newGroups.isNewGroup(shard)) {
-                    group.storage.writeDiskIdentity(loop.storage.getDiskIdentity());
-                }
-                group.lifecycle.loadReplica();
+                getOrCreateGroup(shard).lifecycle.loadReplica();
             }
         }
     }
@@ -139,7 +135,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > maxStallNanos;
         loop.updateEligibility(loop.storage.getStallNanos() > maxStallNanos);
         pollRollback();
-        newGroups.updateBound();
+
         pollPeers();
         for (int remaining = loop.tickingGroups.size(); remaining > 0; remaining--) {
             loop.tickingGroups.remove().tick();
@@ -379,7 +375,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void replayRecord(int shard, ByteReader body) {
-        if (newGroups.replayRecord(body)) {
+        if (body.getArray()[body.getPosition()] == UNUSED_RECORD_FORMAT) {
             return;
         }
         getOrCreateGroup(shard).storage.replayRecord(body, Math.min(MAX_REPLAYED_HEAP_BYTES, getLogShareBytes()));
@@ -409,7 +405,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     @Override
     public void prepareCheckpoint() {
-        newGroups.prepareCheckpoint();
+
         for (RaftGroup group : groups) {
             group.lifecycle.prepareCheckpoint(getLogShareBytes() / CHECKPOINT_LOG_DIVISOR);
         }

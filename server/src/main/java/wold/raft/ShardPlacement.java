@@ -11,12 +11,7 @@ public interface ShardPlacement {
     /** Returns the voters of {@code shard} when it was created. The same on every node, and never changes. */
     int[] getInitialVoters(int shard);
 
-    /** Returns the id from which all groups were provably created after this process started. */
-    default int getFirstNewGroup() {
-        return Integer.MAX_VALUE;
-    }
-
-    /** Returns whether {@code shard} holds only a copy of another shard's data. */
+    /** Returns whether {@code shard} holds only a copy of another shard's data, so that its empty replicas may found it. */
     default boolean isCopy(int shard) {
         return false;
     }

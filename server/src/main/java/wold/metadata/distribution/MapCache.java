@@ -20,7 +20,7 @@ public final class MapCache {
     private volatile ClusterMap map;
     private volatile boolean isBootstrapMapConfirmed;
     private volatile boolean mayHaveUnfencedKey;
-    private volatile int firstNewGroup = Integer.MAX_VALUE;
+    private volatile boolean wasRefreshed;
     private MapSections sections;
     private ClusterMapCodec.MemberList memberList;
 
@@ -74,14 +74,14 @@ public final class MapCache {
     }
 
     /** Records that the map has been read from the metadata group. */
-    synchronized void recordRefresh() {
+    void recordRefresh() {
         mayHaveUnfencedKey = false;
-        firstNewGroup = Math.min(firstNewGroup, map.topology().getGroupCount());
+        wasRefreshed = true;
     }
 
-    /** Returns the id from which all groups were created after this process started, or {@code Integer.MAX_VALUE} before a refresh. */
-    public int getFirstNewGroup() {
-        return firstNewGroup;
+    /** Returns whether the map has been current since this process started. */
+    boolean wasRefreshed() {
+        return wasRefreshed;
     }
 
     public void retrySave() {

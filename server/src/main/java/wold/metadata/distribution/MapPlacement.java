@@ -22,15 +22,9 @@ public final class MapPlacement implements ShardPlacement {
     }
 
     @Override
-    public int getFirstNewGroup() {
-        return cache.getFirstNewGroup();
-    }
-
-    @Override
     public boolean isCopy(int shard) {
-        ShardSplit split = cache.getFirstNewGroup() == Integer.MAX_VALUE
-                ? null
-                : cache.getMap().topology().getRanges().findSplit(shard);
+        ShardSplit split =
+                cache.wasRefreshed() ? cache.getMap().topology().getRanges().findSplit(shard) : null;
         return split != null && split.phase() == ShardSplit.Phase.COPYING;
     }
 

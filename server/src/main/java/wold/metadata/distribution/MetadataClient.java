@@ -69,7 +69,7 @@ public final class MetadataClient {
                                 .getMapIntervalNanos(
                                         context.getTopology().getNodes().size()),
                 () -> {
-                    if (context.cache().getFirstNewGroup() == Integer.MAX_VALUE) {
+                    if (!context.cache().wasRefreshed()) {
                         sendCommand(null, new MapCommand.RecordCall(), result -> {
                             if (result.status() == MapStatus.OK) {
                                 context.cache().recordRefresh();

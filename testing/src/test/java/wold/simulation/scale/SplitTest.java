@@ -194,6 +194,27 @@ class SplitTest {
     }
 
     @Test
+    void distrustsADiskThatMissedTheSplitWhileASpareMachineRan() {
+        scenario.commitWrite(SITE_A, scenario.createTransaction(createChildKey(PARENT)));
+        SimulatedMachine machine = cluster.listSite(SITE_C).getFirst();
+        scenario.scheduler.runFor(3 * SECOND);
+        Runnable returnToOriginalMachine = machine.moveToSpareMachine();
+        scenario.scheduler.runFor(5 * SECOND);
+        startSplit(PARENT);
+        waitForPhase(CHILD, Phase.FINISHED);
+
+        dropReplicationToSiteC(CHILD);
+        returnToOriginalMachine.run();
+        scenario.scheduler.runFor(5 * SECOND);
+
+        assertThat(scenario.simulation.inspector.listReplicas(CHILD))
+                .filteredOn(replica -> replica.getMachine().equals(machine))
+                .singleElement()
+                .matches(replica -> replica.status().isIncomplete());
+        scenario.finishScenario();
+    }
+
+    @Test
     void deletesTheParentsCopyInTheNextCheckpoint() {
         String key = createChildKey(PARENT);
         scenario.commitWrite(SITE_A, scenario.createTransaction(key));
