@@ -65,8 +65,9 @@ public final class AppliedStreams {
         return series == null ? RecordPosition.START : series.lastPosition;
     }
 
-    /** Appends the records of one shard's part of a commit. {@code lastTimestamp} is the shard's highest. */
-    public void appendRecords(ChangeRecord.Origin origin, List<ItemChange> changes, long lastTimestamp) {
+    /** Appends the records of one shard's part of a commit. {@code lastTimestamp} is the shard's highest. If the vote {@code isInherited} from an earlier leader, an outage may separate it from the origin's wall time, so the archive gets none. */
+    public void appendRecords(
+            ChangeRecord.Origin origin, boolean isInherited, List<ItemChange> changes, long lastTimestamp) {
         Command.SetStream archive = findArchiveState();
         boolean hasFinishedRow = false;
         for (ItemChange change : changes) {
@@ -79,7 +80,10 @@ public final class AppliedStreams {
                     && KeyLayout.getTableId(change.key()) >= KeyLayout.FIRST_USER_TABLE_ID
                     && !KeyLayout.isIndexEntry(change.key())) {
                 hasFinishedRow |= appendRecord(
-                        new Capture(archive.streamId(), false, false, true, null), origin, change, lastTimestamp);
+                        new Capture(archive.streamId(), false, false, true, null),
+                        isInherited ? origin.withoutWallMillis() : origin,
+                        change,
+                        lastTimestamp);
             }
         }
         if (hasFinishedRow) {

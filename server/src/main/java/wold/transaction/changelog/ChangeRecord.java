@@ -28,7 +28,11 @@ public record ChangeRecord(
      * @param id the position of its Begin, or of the plain write's entry
      * @param recordCount the number of its records in all streams
      */
-    public record Origin(Position id, long commitTimestamp, long wallMillis, int recordCount) {}
+    public record Origin(Position id, long commitTimestamp, long wallMillis, int recordCount) {
+        Origin withoutWallMillis() {
+            return new Origin(id, commitTimestamp, 0, recordCount);
+        }
+    }
 
     /** {@code previous} is the position of the preceding record. */
     void writeTo(ByteWriter writer, RecordPosition previous) {

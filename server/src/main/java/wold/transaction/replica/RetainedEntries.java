@@ -171,6 +171,11 @@ public final class RetainedEntries {
         return segments.get(position).openBody(slot);
     }
 
+    /** Returns the term of the entry that {@link #seekEntry} has found. */
+    public long getTerm() {
+        return segments.get(position).term;
+    }
+
     /** Removes the entry at {@code index}, which must exist, and returns its tag. */
     public long removeEntry(long index) {
         long tag = seekEntry(index);

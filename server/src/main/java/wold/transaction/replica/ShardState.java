@@ -244,12 +244,13 @@ public final class ShardState {
                     dropVote(voteIndex);
                 }
             }
-            case WRITE -> installChanges(term, index, null, CommandCodec.readLeadingTimestamp(command), 1, command);
+            case WRITE ->
+                installChanges(term, index, null, CommandCodec.readLeadingTimestamp(command), 1, false, command);
             case RECORD_OUTCOME -> {
                 Command.RecordOutcome entry = CommandCodec.readRecordOutcome(command);
                 ledger.advanceClock(entry.clockMillis());
                 ledger.addRecord(entry.token(), entry.payload(), entry.outcome(), entry.origin());
-                installChanges(term, index, null, entry.timestamp(), 1, new ByteReader(entry.changes()));
+                installChanges(term, index, null, entry.timestamp(), 1, false, new ByteReader(entry.changes()));
             }
             case FENCE -> {
                 Command.Fence fence = CommandCodec.readFence(command);
@@ -443,6 +444,7 @@ public final class ShardState {
     private void applyResolve(long term, long index, Command.Resolve resolve) {
         if (getResolution(entries.seekEntry(resolve.voteIndex())) == Resolution.PENDING) {
             boolean isInstalled = resolve.resolution() == Resolution.INSTALLED;
+            boolean isInherited = entries.getTerm() < term;
             ByteReader changes = entries.openBody();
             Position attempt = CommandCodec.readVoteAttempt(changes);
             long voteTimestamp = CommandCodec.readLeadingTimestamp(changes);
@@ -450,7 +452,7 @@ public final class ShardState {
             long timestamp = voteTimestamp + resolve.timestampDelta();
             entries.updateEntry(isInstalled ? INSTALLED_VOTE : RELEASED_VOTE, changes.getRemaining());
             if (isInstalled) {
-                installChanges(term, index, attempt, timestamp, resolve.recordCount(), changes);
+                installChanges(term, index, attempt, timestamp, resolve.recordCount(), isInherited, changes);
             }
         }
         if (resolve.drop()) {
@@ -459,7 +461,13 @@ public final class ShardState {
     }
 
     private void installChanges(
-            long term, long index, @Nullable Position attempt, long timestamp, int recordCount, ByteReader changes) {
+            long term,
+            long index,
+            @Nullable Position attempt,
+            long timestamp,
+            int recordCount,
+            boolean isInherited,
+            ByteReader changes) {
         timestamps.advanceTo(timestamp);
         int offset = changes.getPosition();
         int length = changes.getRemaining();
@@ -476,6 +484,7 @@ public final class ShardState {
         Position id = attempt == null ? new Position(shard, term, index) : attempt;
         streams.appendRecords(
                 new ChangeRecord.Origin(id, timestamp, wallMillis, recordCount),
+                isInherited,
                 decoded,
                 timestamps.getLastTimestamp());
         if (listener != null) {

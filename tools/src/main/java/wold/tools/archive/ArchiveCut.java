@@ -245,7 +245,7 @@ public final class ArchiveCut {
         return hasChange.get() || Double.parseDouble(table.creationTime()) * 1_000 <= wallMillis;
     }
 
-    /** Where the two checkpoints give different timestamps, the first record after the time decides between them. */
+    /** Where the two checkpoints give different timestamps, the records decide between them. One without a time may have been confirmed before an outage, so it does not end the cut. */
     private long convertTime(Period period) {
         long fromBefore = before.timestamp() + (wallMillis - before.wallMillis()) * 1_000;
         long fromAfter = after.timestamp() - (after.wallMillis() - wallMillis) * 1_000;
@@ -253,15 +253,19 @@ public final class ArchiveCut {
             return Math.max(fromBefore, fromAfter);
         }
         long minTimestamp = Math.min(fromBefore, fromAfter);
-        var result = new AtomicLong(Math.max(fromBefore, fromAfter));
+        long maxTimestamp = Math.max(fromBefore, fromAfter);
+        var lastEarlier = new AtomicLong(minTimestamp);
+        var firstLater = new AtomicLong(maxTimestamp + 1);
         runInParallel(
                 after.files(),
                 file -> new ChangeFile(period, file).readChanges(cipher, change -> {
                     if (change.getWallMillis() > wallMillis && change.getTimestamp() > minTimestamp) {
-                        result.accumulateAndGet(change.getTimestamp() - 1, Math::min);
+                        firstLater.accumulateAndGet(change.getTimestamp(), Math::min);
+                    } else if (change.getWallMillis() > 0 && change.getTimestamp() <= maxTimestamp) {
+                        lastEarlier.accumulateAndGet(change.getTimestamp(), Math::max);
                     }
                 }));
-        return result.get();
+        return Math.max(lastEarlier.get(), firstLater.get() - 1);
     }
 
     private void addFiles(Period period, List<Checkpoint> checkpoints) {

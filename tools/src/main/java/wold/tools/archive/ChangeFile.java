@@ -24,7 +24,7 @@ record ChangeFile(Period period, DataFile file) {
             return json.path("transaction").path("CommitTimestamp").asLong();
         }
 
-        /** Returns the time by the clock of the shard's leader. */
+        /** Returns the time by the clock of the shard's leader, or 0 for a write that was pending at a change of that leader. */
         long getWallMillis() {
             return json.path("Millis").asLong();
         }

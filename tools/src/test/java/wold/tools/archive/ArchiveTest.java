@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wold.item.TableDefinition;
 import wold.tools.backup.DataFile;
 import wold.tools.backup.JsonFiles;
@@ -160,12 +162,28 @@ class ArchiveTest {
         }
     }
 
-    private Map<String, Integer> selectTables(long seconds, String... names) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2100, 2100000", "10000, 3999999", "29600, 4600000"})
+    void cutsAnOutageAfterTheWritesThatWerePending(long wallMillis, long expectedTimestamp) throws IOException {
+        Period period = createPeriod("a", 0, 1, 2);
+        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT)) {
+            Map.of(2_500_000, 2_500, 2_600_000, 0, 2_700_000, 2_700, 2_800_000, 0, 4_000_000, 29_000, 4_600_001, 29_601)
+                    .forEach((timestamp, millis) -> writer.addLine(JsonFiles.MAPPER.writeValueAsBytes(
+                            Map.of("Millis", millis, "transaction", Map.of("CommitTimestamp", timestamp)))));
+            period.appendCheckpoint(new Checkpoint(5_000_000, 30_000, writer.finishFiles(), 0, null));
+        }
+        assertThat(createCut(Instant.ofEpochMilli(wallMillis)).formatId()).endsWith(" " + expectedTimestamp);
+    }
+
+    private ArchiveCut createCut(Instant time) throws IOException {
         JsonFiles.writeFile(
                 directory.resolve("archive.json"),
                 JsonFiles.encodeLines(List.of(new ArchiveDirectory.Manifest(1, "id", false))));
-        return new ArchiveCut(directory, Instant.ofEpochSecond(seconds), FileCipher.PLAINTEXT)
-                .selectTables(Set.of(names));
+        return new ArchiveCut(directory, time, FileCipher.PLAINTEXT);
+    }
+
+    private Map<String, Integer> selectTables(long seconds, String... names) throws IOException {
+        return createCut(Instant.ofEpochSecond(seconds)).selectTables(Set.of(names));
     }
 
     private static TableSchema createSchema(String name, String tableId, boolean isRestored) {
