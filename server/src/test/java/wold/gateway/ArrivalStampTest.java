@@ -230,6 +230,7 @@ class ArrivalStampTest {
         // Common clients send a WINDOW_UPDATE after half of the window.
         client.readData(500_000, () -> runTicks(1, 1_000));
         client.sendWindowUpdate(1, 500_000);
+        waitForSocketPoll();
         client.readData(1_200_000, () -> runTicks(1, 1_000));
     }
 
@@ -319,6 +320,14 @@ class ArrivalStampTest {
                 gateway.tick();
             }
         });
+    }
+
+    /** The loop can run submitted ticks without polling between them, and input that stays unread becomes stale. */
+    private void waitForSocketPoll() {
+        // The first timer can be due in an iteration whose poll preceded this call.
+        for (int timerCount = 0; timerCount < 2; timerCount++) {
+            loop.schedule(() -> {}, 1, TimeUnit.MILLISECONDS).syncUninterruptibly();
+        }
     }
 
     private void runOnLoop(Runnable task) {

@@ -94,8 +94,8 @@ public record ClusterReport(
 
     /** Returns the data shards and the metadata group. */
     public List<Integer> listPublishedShards() {
-        return IntStream.range(0, preferredLeaderIds.size())
-                .filter(createRangeTable()::isPublished)
+        IntStream shards = IntStream.range(0, preferredLeaderIds.size());
+        return (splits.isEmpty() ? shards : shards.filter(createRangeTable()::isPublished))
                 .boxed()
                 .toList();
     }
