@@ -28,6 +28,7 @@ Raft's notion of a caught-up voter allows some lag, and lost old items in 6 of 4
 - `DescribeStream` first omitted the shards that had ended before the stream's start timestamp. Seed 91 then lacked a record of a transaction, and passed once all shards were listed.
 - A snapshot's nonces were listed by id and read by ordinal, so every backup failed once two splits had finished out of order. The simulator missed it, because its backups passed no nonce. They now do.
 - `cluster recover` refused to scan an unpublished child, and so could not run during a split. A run on real processes found it.
+- The child refused the resend of a batch whose original had filled its limit of uncommitted bytes. The parent took that for the answer, and repeated the batch forever (5 of 12,000 seeds).
 - Three of the five seeds that first failed had a move inside a destroyed site. Such a move has no target until new nodes join, so the simulator's check was wrong. No earlier seed had both a move and a destroyed site.
 
 ## Checks
@@ -47,4 +48,5 @@ One run each, on eight cores of a busy machine, from three nodes and `--shards 2
 | Growth to 17 one-loop nodes and, automatically, 8 shards, at 1,000/s for 200 s, with `--streams` | **97.5%**, 97.9%, 81.1% | 250 to 287 ms | passed |
 
 In the first run, the initial load split one shard by its entry rate, and the largest copy, of a quarter of the data, took 572 batches and 35 s.
-The cause of the last run's miss was not isolated; its nodes reported saturation and a lack of CPU.
+On separate machines, a cluster [grew from 3 to 30 nodes](../docs/operators/scale.md) with 99.993% on time.
+The cause of the last row's miss was not isolated; its nodes reported saturation and a lack of CPU.

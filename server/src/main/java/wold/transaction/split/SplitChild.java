@@ -38,6 +38,14 @@ public final class SplitChild {
     }
 
     public void handleBatch(SplitBatch batch, Consumer<Result> sendReply) {
+        // The original of a resend gets the answer. A refusal, which its size can cause, would make the parent repeat
+        // it forever.
+        if (replica.getAppliedIndex() < replica.getLastIndex()
+                && batch.sequence() != SplitBatch.OPENING_SEQUENCE
+                && batch.sequence() == appendedSequence) {
+            return;
+        }
+
         // The parent has given up the range before it sends the last batch.
         if (batch.inheritedState().length == 0
                 && (!replica.isAcceptingWork() || context.admission().lacksSpace(replica, List.of()))) {
@@ -76,12 +84,6 @@ public final class SplitChild {
     }
 
     private void appendBatch(SplitBatch batch, Consumer<Result> sendReply, Runnable onAccepted) {
-        // A resend must not lengthen the log for which its original waits.
-        if (replica.getAppliedIndex() < replica.getLastIndex()
-                && batch.sequence() != SplitBatch.OPENING_SEQUENCE
-                && batch.sequence() == appendedSequence) {
-            return;
-        }
         appendedSequence = batch.sequence();
         CommandCodec.writeCommand(replica.beginEntry(), new Command.Import(batch));
         long index = replica.endEntry(true);

@@ -72,6 +72,10 @@ public final class RandomRanges {
                 .limit(shardCount)
                 .sorted()
                 .toArray();
+        if (shardCount > 1 && random.nextInt(3) == 0) {
+            // Read as a hash, the row type of a shard's own rows is in the upper half of such a first range.
+            startHashes[1] = Math.min(startHashes[1], random.nextLong(5L << 24, 8L << 24));
+        }
         return new ShardRanges(
                 startHashes, shards.stream().mapToInt(Integer::intValue).toArray(), metadataShard);
     }

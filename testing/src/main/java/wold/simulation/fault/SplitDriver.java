@@ -36,7 +36,9 @@ public final class SplitDriver {
                         List<SimulatedLoop> loops = cluster.listLoops();
                         if (!loops.isEmpty()) {
                             ShardRanges ranges = findNewestRanges(cluster);
-                            int shard = ranges.getShardOfOrdinal(random.nextInt(ranges.getDataShardCount()));
+                            int shard = random.nextInt(4) == 0
+                                    ? ranges.getShardOfHash(0)
+                                    : ranges.getShardOfOrdinal(random.nextInt(ranges.getDataShardCount()));
                             cluster.scheduler.recordEvent("fault.SPLIT", shard);
                             startSplit(loops.get(random.nextInt(loops.size())), shard);
                         }

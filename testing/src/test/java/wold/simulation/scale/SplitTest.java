@@ -26,6 +26,8 @@ import wold.item.ShardSplit.Phase;
 import wold.item.TableDefinition;
 import wold.metadata.ClusterSettings;
 import wold.metadata.MapCommand;
+import wold.node.NodeSettings;
+import wold.raft.RaftSettings;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.simulation.ClusterInspector;
@@ -144,8 +146,8 @@ class SplitTest {
         startSplit(PARENT);
         waitForPhase(CHILD, Phase.COPIED);
         leader.extraDiskLatencyNanos = 600 * Scheduler.MILLISECOND;
+        scenario.scheduler.scheduleTask(10 * Scheduler.MILLISECOND, () -> leader.extraDiskLatencyNanos = 0);
         assertThat(scenario.sendOnce(SITE_A, secondWrite)).isInstanceOf(Result.Written.class);
-        leader.extraDiskLatencyNanos = 0;
         waitForPhase(CHILD, Phase.FINISHED);
 
         scenario.assertApplied(key, firstWrite, secondWrite);
@@ -211,6 +213,45 @@ class SplitTest {
                 .filteredOn(replica -> replica.getMachine().equals(machine))
                 .singleElement()
                 .matches(replica -> replica.status().isIncomplete());
+        scenario.finishScenario();
+    }
+
+    @Test
+    void copiesABatchThatExceedsTheUncommittedLimitAndOutlastsAResend() {
+        for (int count = 0; count < 16; count++) {
+            scenario.commitWrite(SITE_A, scenario.createTransaction(createChildKey(PARENT)));
+        }
+        RaftSettings raft = RaftSettings.DEFAULT;
+        var smallLimit = new RaftSettings(
+                raft.lazyDelayNanos(),
+                raft.applyIntervalNanos(),
+                raft.retryNanos(),
+                raft.heartbeatNanos(),
+                raft.electionTimeoutNanos(),
+                raft.maxLogBytes(),
+                1_000,
+                raft.maxAppendBytes(),
+                raft.catchUpWindowBytes(),
+                raft.snapshotChunkBytes(),
+                raft.snapshotWindowChunks(),
+                raft.maxSnapshotCount());
+        for (SimulatedMachine machine : cluster.machines) {
+            machine.adjustSettings = settings -> new NodeSettings(
+                    settings.transport(),
+                    settings.forwarding(),
+                    settings.storage(),
+                    smallLimit,
+                    settings.transaction(),
+                    settings.placement());
+            machine.killProcess(SECOND);
+        }
+        scenario.scheduler.runFor(15 * SECOND);
+        cluster.network.addFilter((_, _, type, address) ->
+                address == CHILD && Scenario.isRaftMessage(type) ? 250 * Scheduler.MILLISECOND : MessageFilter.PASS);
+
+        startSplit(PARENT);
+
+        waitForPhase(CHILD, Phase.FINISHED);
         scenario.finishScenario();
     }
 
