@@ -31,7 +31,7 @@ buffers a bounded amount too. A restore to a time can use `TransactionReader`, a
 
 - Two of five simulator seeds enable, read and disable streams under faults, and rebuild their tables.
 - Parity Suite 4.1.0 passes 43 of its 44 stream tests, and fails none. The other needs a table that is still being created after `CreateTable` has returned.
-- The Kinesis adapter 1.6.0 read 1,200 records of 120 shards once and in order, across a restart of its worker.
+- The Kinesis adapter 1.6.0 read 1,200 records of 120 shards once and in order, across a restart of its worker. It did so again from 12 shards, across two splits.
 
 ## Cost
 
@@ -49,7 +49,32 @@ Five alternating runs on a heavily loaded machine, with three nodes on four core
 | p99 from the request to the whole transaction, ms | | 1,399, 407, 369 |
 
 The noise exceeds the difference in total CPU. Serving the consumer took about 30 µs per purchase at this rate. The consumer and its audit took 1 to 1.5 cores, and starved the generator in the first run.
-The targets of 25% more CPU at the peak, 150,000 purchases/s for one consumer, and 2% without a stream are not established. Neither side was profiled.
-The 2,400 polls a second are the first suspect, which one request for many shards would reduce.
 
 850,674 records of 301,742 transactions took 126.9 MB on a node: 149 bytes for each record, and 420 for each transaction.
+
+## The consumer's cost
+
+A profile at 10,000 purchases/s, for 45 s with 240 stream shards, had 62 CPU seconds in the reader: 34 in the JDK's HTTP client, 9 in signing, and 4 in parsing records.
+So one `GetRecords` now reads up to 16 shards. Its gain is not established, because the only two runs, at 20,000/s on eight cores of a busy machine, were not comparable:
+
+| | one shard in a request | 16 shards |
+| --- | --- | --- |
+| Purchases within 1 s | 100% | 90.2% |
+| p99 from the request to the whole transaction, ms | 639, of which the purchase's own p99 is 220 | 3,231 |
+| Reading the backlog twice on three cores, transactions/s | 74,000, 105,000 | 50,000, 67,000, under a profiler |
+
+In the first run, the consumer's node spent 10 µs per purchase on serving it, two thirds of that on writing JSON, out of 128 µs on all nodes.
+
+## At the peak
+
+Three nodes had 18 cores of a quiet 32-core AMD EPYC machine, and the generator and the consumer the other 14. Commit e2760c80, three runs each, on two such machines:
+
+    ./wold cluster start --dir data --nodes-per-site 1 --memory 16384
+    ./wold bench --cluster data/cluster.json --members 1000000 --threads 7 --rate 150000 --warmup-seconds 22 --seconds 8 --streams
+
+Without streams, six runs had 88.7 to 99.95% on time at 67 to 83 CPU µs, so the cluster was at its limit. With them it throttled, and committed 76,000 to 129,000 a second.
+A timeout ended those runs before their audits and totals. The targets of 25% more CPU, 150,000 purchases/s for one consumer, a p99 of 500 ms from the reply, and 2% without a stream are therefore not established.
+
+## Failures
+
+After a `cluster recover`, a reader without a position skipped all earlier records: it subtracted the retention from a timestamp of the new generation. The node now reports `RetainedTimestamp`.
