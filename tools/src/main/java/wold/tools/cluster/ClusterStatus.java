@@ -232,7 +232,9 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                     .orElse("No node answers.");
         }
         int groupCount = placement.listPublishedShards().size();
-        int splitCount = placement.createRangeTable().listUnfinishedSplits().size();
+        int splitCount = placement.splits().isEmpty()
+                ? 0
+                : placement.createRangeTable().listUnfinishedSplits().size();
         return "%d of %d shards (the metadata group included) serve, %d at their preferred leader. Leader site: %s. Replicas moving: %d."
                         .formatted(
                                 groupCount - listLeaderlessShards(placement).size(),
