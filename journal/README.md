@@ -339,6 +339,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [T3 to T8](bugs/t3-t8-loosened-fault-tests.md): Fault tests that had been loosened.
 - [T6](bugs/t6-catch-up-timeouts.md): A catch-up after a memory snapshot never ended, or was paced while commits waited.
 - [pin-loop-aborts-snapshot](bugs/pin-loop-aborts-snapshot.md): A replica with an outdated configuration never caught up.
+- [rotation-repeats-snapshot](bugs/rotation-repeats-snapshot.md): A key rotation made a repair repeat its snapshot.
 - [split-discards-state-rows](bugs/split-discards-state-rows.md): A split during a backup discarded state rows of its parent.
 - [leader-reads-spilled-offset](bugs/leader-reads-spilled-offset.md): A leader with a slow disk stopped.
 - [crash-forgets-rollback](bugs/crash-forgets-rollback.md): A crash during a start forgot that the log was rolled back.

@@ -11,6 +11,7 @@ import wold.raft.log.RaftLog;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
 import wold.raft.recovery.RollbackDetector;
+import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
 import wold.runtime.DiskTrust;
 import wold.runtime.LeaderEligibility;
@@ -394,11 +395,12 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         for (RaftGroup group : groups) {
             group.spilledLog.setPurgedIndex(group.getAppliedIndex());
             // A reachable member would need another snapshot, so the rotation waits for its catch-up.
-            if (group.getLeader() == null
-                    || group.getConfiguration().getMembers().stream()
-                            .anyMatch(nodeId -> nodeId != loop.nodeId
-                                    && loop.getPeer(nodeId).isSuspected())) {
+            Leader leader = group.getLeader();
+            if (leader == null) {
                 group.spilledLog.discardSpans();
+            } else {
+                group.spilledLog.discardThrough(
+                        Math.min(group.log.getBaseIndex(), leader.findUnsuspectedRetainedIndex()));
             }
         }
     }

@@ -83,6 +83,38 @@ class SpilledLogTest {
     }
 
     @Test
+    void keepsTheEntriesOfAReachableMemberAtAPurgeWhileAnotherIsDown() {
+        cluster = TestCluster.startCluster(5, 5, 1, TestCluster.SMALL_SETTINGS);
+        stopFollower();
+        cluster.getNode(5).crash();
+        cluster.runUnderLoad(8_000);
+        cluster.getNode(3).start();
+        cluster.runUntil(1_000, () -> !cluster.getNode(1).isSuspected(3));
+        cluster.runFor(20);
+        cluster.getNode(1).host.preparePurge();
+        cluster.runFor(10_000);
+
+        assertThat(cluster.getNode(3).stateMachines.get(0).commandCount)
+                .isEqualTo(cluster.getNode(1).stateMachines.get(0).commandCount);
+        assertThat(cluster.countSnapshots()).isZero();
+    }
+
+    @Test
+    void keepsPurgedEntriesInMemoryInsteadOfSpillingThem() {
+        var log = new RaftLog();
+        for (int count = 0; count < 4; count++) {
+            log.appendEntry(1, RaftLog.COMMAND, new ByteWriter(0).writeBytes(new byte[90]));
+        }
+        var file = new FakeScratchFile(_ -> {});
+        var spilledLog = new SpilledLog(new SpillRing(file, RecordCipher.createPlaintextCipher(), 600), log);
+        spilledLog.setPurgedIndex(2);
+
+        assertThat(spilledLog.spillThrough(4, 100)).isFalse();
+        assertThat(log.getBaseIndex()).isZero();
+        assertThat(file.content).isEmpty();
+    }
+
+    @Test
     void rewritesNoAppliedEntryInACheckpointAfterAPurge() {
         cluster = TestCluster.startCluster(3, 3, 1, RaftSettings.DEFAULT);
         stopFollower();

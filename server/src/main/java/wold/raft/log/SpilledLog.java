@@ -77,12 +77,12 @@ public final class SpilledLog {
 
     /**
      * Moves the entries through {@code index}, which must be applied, to the disk. Returns false if the disk refuses some of
-     * them, which then stay in memory.
+     * them, or a purge excludes them. They then stay in memory.
      */
     public boolean spillThrough(long index, int maxSpanBytes) {
         // With earlier spans, the rotation waits for the deletion of the file anyway.
         if (spansByPreviousIndex.isEmpty() && log.getBaseIndex() < Math.min(index, purgedIndex)) {
-            discardThrough(Math.min(index, purgedIndex));
+            return false;
         }
         while (log.getBaseIndex() < index) {
             long previousIndex = log.getBaseIndex();

@@ -207,6 +207,14 @@ public final class Leader {
         return retainedIndex;
     }
 
+    /** Returns the index through which no unsuspected member needs a retained entry. */
+    public long findUnsuspectedRetainedIndex() {
+        return Arrays.stream(members)
+                .filter(member -> !member.peer.isSuspected() && member.retainedIndex >= group.spilledLog.getBaseIndex())
+                .mapToLong(member -> member.retainedIndex)
+                .reduce(getSyncedCommitIndex(), Math::min);
+    }
+
     long getSentRound() {
         return sentRound;
     }
