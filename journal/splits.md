@@ -35,7 +35,9 @@ Raft's notion of a caught-up voter allows some lag, and lost old items in 6 of 4
 
 `SplitModel` found no violation in 100,000 schedules, and one without each of its 16 rules. It does not cover the child's first election, abandonment, streams or resets; the simulator and `SplitRecoveryTest` do.
 
-`wold check --seed 7 --seconds 240 --shards 2 --nodes-per-site 1 --rate 300` passed with 26,045 commits, while 44 splits met its faults.
+`wold check --seed 7 --seconds 240 --shards 2 --nodes-per-site 1 --rate 300` passed with 26,045 commits, while over 40 splits met its faults. With `--seed 11 --nodes-per-site 2 --loops 1`, global indexes and the final way of founding a child, it passed with 26,740 commits and over 38 splits.
+
+No test isolates the second ownership check of a plain write that resumes after a load. A scenario for it passed without the check, because a restarted node refills its cache, and was removed.
 
 ## Results
 
@@ -48,5 +50,4 @@ One run each, on eight cores of a busy machine, from three nodes and `--shards 2
 | Growth to 17 one-loop nodes and, automatically, 8 shards, at 1,000/s for 200 s, with `--streams` | **97.5%**, 97.9%, 81.1% | 250 to 287 ms | passed |
 
 In the first run, the initial load split one shard by its entry rate, and the largest copy, of a quarter of the data, took 572 batches and 35 s.
-On separate machines, a cluster [grew from 3 to 30 nodes](../docs/operators/scale.md) with 99.993% on time.
-The cause of the last row's miss was not isolated; its nodes reported saturation and a lack of CPU.
+The cause of the last run's miss was not isolated; its nodes reported saturation and a lack of CPU. With two cores for each node, a cluster [grew from 3 to 30 nodes](../docs/operators/scale.md) on time.

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wold.history.WriteRequest;
 import wold.item.Digest;
 import wold.item.HashRange;
 import wold.item.KeyLayout;
@@ -42,7 +41,6 @@ import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.simulation.fault.SplitDriver;
 import wold.transaction.backup.SnapshotClient;
 import wold.transaction.backup.SnapshotResult;
-import wold.transaction.protocol.Result;
 
 /** Shard 0, which has the tokens of {@link Scenario#createTransaction}, splits into itself and {@link #CHILD}. */
 class SplitTest {
@@ -126,31 +124,6 @@ class SplitTest {
 
         scenario.commitWrite(SITE_A, write);
         scenario.assertApplied(hotKey, write);
-        scenario.finishScenario();
-    }
-
-    @Test
-    void reroutesAPlainWriteWhoseItemLoadsDuringTheDrain() {
-        String key = createChildKey(PARENT);
-        Write firstWrite = scenario.createPlainWrite(key);
-        // Without a request id, the gateway sends it once.
-        Write secondWrite =
-                scenario.client.compileWrite(new WriteRequest(1_000, null, List.of(Scenario.createAppend(key))), true);
-        scenario.commitWrite(SITE_A, firstWrite);
-        // After a checkpoint and a restart, the item is only on the disk.
-        scenario.scheduler.runFor(65 * SECOND);
-        SimulatedMachine leader = scenario.getLeader(PARENT);
-        leader.killProcess(SECOND);
-        scenario.scheduler.runFor(15 * SECOND);
-
-        startSplit(PARENT);
-        waitForPhase(CHILD, Phase.COPIED);
-        leader.extraDiskLatencyNanos = 600 * Scheduler.MILLISECOND;
-        scenario.scheduler.scheduleTask(10 * Scheduler.MILLISECOND, () -> leader.extraDiskLatencyNanos = 0);
-        assertThat(scenario.sendOnce(SITE_A, secondWrite)).isInstanceOf(Result.Written.class);
-        waitForPhase(CHILD, Phase.FINISHED);
-
-        scenario.assertApplied(key, firstWrite, secondWrite);
         scenario.finishScenario();
     }
 
