@@ -145,18 +145,102 @@ Afterwards seed 99 of 299 fails on 38e9642, by a rule that does not apply. Its t
 | `SnapshotTest`, `ConditionalCommitTest`, `LargeItemTest` | They reach their states in another way, and assert the same results |
 | `ClusterMapTest`, `StripeSenderTest` | Stricter |
 
-These later changes have no independent review:
+Another model tester reviewed the later changes. Its verdicts are model-labelled.
 
-- `StreamTest` creates its table without the simulated client's random timeout, after which the resend found the table.
-- `NodeIdentityClusterTest` deletes the witness of the node that poses as a new machine. If a replica had arrived before the kill, that witness made the node refuse the configured key.
-- `LargeItemTest.chargesAndBoundsLargeWritesInTheAdmissionQueue` disables the burst allowance in its setup.
-- `ClusterMapTest.rejectsDamagedEncoding` flips every byte, and accepts an identical map as well as a rejection.
-- `StatusPageTest` accepts either remaining node as the leader. It had failed once with no leader on a0 after c0's kill; why they moved is unknown.
+| test | verdict |
+| --- | --- |
+| `StreamTest` (no random timeout for `CreateTable`), `NodeIdentityClusterTest` (no witness on the new machine), `LargeItemTest` (no burst allowance), `DiskFaultTest.runNode`, `ArrivalStampTest`, `LogHeapTest`, `AccessLogTest` | As strict: only the setup changed |
+| `ClusterMapTest.rejectsDamagedEncoding` | Stricter: it flips every byte, and each flip must be rejected or give the identical map |
+| `StatusPageTest` accepts either remaining node as the leader | Weaker: it would no longer notice leaders that leave a healthy a0. Why they once did is unknown |
+| `Simulation.compareReplicas` | It first ignored all foreign rows after a split. Restored: only a descendant's rows may remain, and `SplitTest` checks their deletion |
+| `RecordingClient` in seeds that add indexes | A plain write that lacks an index counts as refused. Such a transaction counts as unknown, which is weaker than "applied nothing" |
+| `ClusterInspector` exempts moves and learners inside a destroyed site | Accepted: such a move has no target |
+| `BackupRestoreTest` and `BackupValidityTest` take a second backup before they expect the token wait | Accepted: they follow the documented exception for the cluster's latest snapshot |
+| `SyncOverlapTest` lost its test of a bound on spilled entries | Accepted: that bound was removed, and the remaining one has a test of the same fault |
+| `StreamTest.keepsAllRecordsWhenEveryDiskIsReplaced` | Stricter: it requires stream files |
+| `TransactionReaderTest`, `LocalIndexTest`, and the gateway's tests of messages | As strict: they follow changed messages and members |
+
+## Splits, global indexes and restores to a time
+
+A model tester that had written none of them read the three features, and tried them on real processes. It also read the two syncs per frame, the confirmation of map
+changes, the pin under an unlisted leader, version negotiation, cluster settings and the access log's fence, and found no fault in those.
+
+| find | by | state |
+| --- | --- | --- |
+| With global indexes merged, a split would have omitted half of the plain writes' records, so that a retry applied twice | Reading | Fixed before the merge |
+| An index that was added while the archiver ran would have been missing from every restore to a time | Reading | Fixed before the merge |
+| `--replace` did not hide the replaced table's global indexes | Reading | Fixed before the merge |
+| An `UpdateTable` that enabled the access log and changed an index skipped the fence | Reading | Fixed before the merge |
+| Every backup failed, permanently, once two splits had been published out of id order | A run without faults | 5a7cbff5 |
+| `cluster recover` failed while a split was copying, and the cluster stayed down | A run | 144f17d5 |
+| After `cluster recover`, `stream read` without a position silently skipped all earlier records | A run | a4d2759b |
+| A restore to a time inside an outage of all nodes lacked writes that were confirmed just before it | A history | 128635a9 |
+| A failed index keeps its `DuplicateKey` after the items are purged | A run | `wold purge` names it as a retention |
+
+A later run confirmed each fix. The histories missed the two safety faults of splits that the simulator found: [discarded state rows](bugs/split-discards-state-rows.md), and two leaders of a new child.
+
+### Promises and their checks
+
+The recorder and the checker are Python programs outside this repository. Every item holds the ids of its writers, and its index keys are functions of the last one. That gives each item's version order,
+and each index's content at every version. Clients send about 500 requests/s to exclusive, pipelined and switching tables, and resend tokens and invocation ids for up to 597 s.
+
+| promise | check |
+| --- | --- |
+| Commits are durable and whole | The final scan equals a replay of the applied writes, which include every confirmed one |
+| Reads and backups are atomic and current | The dependency graph of all writes, reads, pages, index queries and backups has no cycle, and respects real time |
+| A token or invocation id applies once | All final replies of a call are equal, and its id is in each item once. Another payload is refused |
+| A rejected write never applies; a loser has a reason per item | No item holds its id, and the reasons match the actions |
+| Conditions see committed state | Each held for the preceding version, or was false for a version that was current during the call |
+| An isolated site refuses | Its nodes answer no read and commit no new write |
+| No item stays pending | The final scan ends |
+| An index equals its table, also after a backfill | A query lacks no entry that was current throughout. A scan of the index equals the items that did not change meanwhile |
+| A unique key has one holder | No two holdings overlap in timestamp order, each violation had a holder, and no backfill without duplicates fails |
+| A stream has each change once, in order | Both `GetRecords`, parents first, and `stream read`, across kills, deliver exactly the version order with both images. No record is below a resolved timestamp, and transactions are whole |
+| Timestamps are a serial order | They rise along every dependency between writes |
+| A restore to a time is one cut | It equals a timestamp prefix of the streams, within 1 s of that time, and has the indexes of that time |
+
+The checker reported each of 26 corruptions of a valid history by the expected rule. It also caught both faults that were put into the server: the first find above, and a backfill that ignores recent changes.
+
+### Histories
+
+Faults are kills, reboots, pauses, slowdowns to a fifth, partitions, packet loss, connection resets, and old and empty disks, up to four at a time. Streams, key rotations and splits ran in every history.
+The counts include requests that found their node down. The host was overloaded, so they say nothing about speed.
+
+| commit | cluster | requests | faults | splits | backfills | backups, restores | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Indexes before their merge, two runs | 3 nodes | 151,602 | 32 | 21 | 24 | 1, 0 | None |
+| The archive before its merge | 3 nodes | 65,347 | 17 | 6 | | 0, 0 | None; no base completed, since a setting changed every 2 s |
+| 144f17d5 | 3 nodes | 90,984 | 15 | 6 | 16 | 1, 2 | None |
+| e2760c80 | 6 nodes, five replicas, two leader sites, TLS | 104,820 | 26 | 9 | 19 | 1, 2 | **The restore inside an outage** |
+| 1e7555cf | 6 nodes and 3 gateways | 107,394 | 29 | 9 | 23 | 1, 2 | None |
+| 1e7555cf | 3 nodes, beside 13,000 offered purchases/s, of which 6,400/s committed | 49,538 | 12 | 8 | 9 | 1, 0 | None |
+| 5c7242e2 | 3 nodes, 218 replays after 580 s | 320,304 | 60 | 5 | 46 | 3, 2 | None |
+
+**The load.** The loaded cluster has three nodes with one core, one loop and 3 GiB each, and 8 shards. On 37c8cb4d, without faults or recorder, `bench --members 100000 --conflict-mode pipelined --seconds 20`
+sustained 26,000/s after a ramp of lower rates, and failed at 30,000/s. Directly after its start, it failed at 18,000/s. Restarted nodes had no warm-up.
+
+### Scenarios
+
+Each passed on real processes, after the fixes above:
+
+- Splits of a deleted table and during its undeletion; expiry with indexes and a stream; resends across splits after 546, 661 and 1,190 s.
+- Tokens and invocation ids of 0.3.0, resent after an upgrade, splits and two new indexes.
+- `cluster recover` at twelve moments of running splits, with all or half of two sites' disks lost. The indexes equalled the table afterwards. Nine of these runs preceded the fix of `stream read`.
+- Six swaps by `--replace` under load, with a killed command, and killed, paused or isolated nodes. No read saw a replaced table or a mixture.
+- 36 unique backfills during which writers tried to create a duplicate: 29 refused a write, and 7 failed the index.
+- 4,800 paged queries of indexes with up to five key attributes of all types matched a model.
+- Ten keys with limited rights reached no index, `DuplicateKey` or archive operation beyond them. An encrypted archive had no plaintext.
+- After splits and a purge, no file of a plaintext node held a deleted or overwritten item or entry.
+- Readers and the archiver resumed after the records of split shards had expired.
+
+**Not covered:** power loss on one machine, wrong clocks, full disks, splits by size or load, adding and removing nodes, backups by several workers, and a rolling upgrade between two releases.
+Clients cannot see that a loser did not wait.
+
+**Delays.** Each new leader restarts a snapshot's lease. So with a fault every 15 s, the snapshot of a killed archiver stayed open for six minutes, and blocked backups, bases and three splits.
+A backup also fails if an index becomes active or is deleted while it creates its snapshot.
 
 ## Open findings
 
-- From reading only, and also in 0.3.0: `RecoveredDisk.recover` writes a frame and the synced sequence before the replicas store `INCOMPLETE`. A crash in between would forget that the log was rolled back, and leave them only `UNPROVEN`.
-- The mutation `STREAM_ROWS_IN_SNAPSHOT` survives its test.
 - On a82a6c9, 121 of the 126 reproduction scripts passed. Two failures are new: [the curl program's resend](bugs/l35-resend-without-id.md), and `replication/joint_move_two_empty_disks`, which ended with "a0 and c1 confirmed no write" on an overloaded host. That one is not diagnosed.
 - On separate machines, one run of the 23-minute fault schedule at 150,000/s had **98.96% on time** (target 99.93%), at 164 µs. Its audit passed. With 48 server cores on hosts that withheld much CPU, goodput was **93,000/s**.
 - Power loss of all 12 servers and of single ones lost nothing on 78af29d. It was not repeated after c4223b0.
