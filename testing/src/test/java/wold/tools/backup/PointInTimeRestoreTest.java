@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -83,8 +84,26 @@ class PointInTimeRestoreTest extends BackupTestBase {
             assertThat(archiver.waitFor()).isOne();
             assertThat(describeRecovery().path("PointInTimeRecoveryStatus").asString())
                     .isEqualTo("DISABLED");
+            checkSigtermDeletesMergedItems(archive, key + " --replace --to-time " + time);
         } finally {
             archiver.destroyForcibly().waitFor();
+        }
+    }
+
+    /** The cluster no longer records, so the restore waits for tokens after its merge. */
+    private void checkSigtermDeletesMergedItems(Path archive, String options) throws Exception {
+        Path workDirectory = Files.createDirectory(directory.resolve("work"));
+        Process restore = startJava("wold.tools.Main restore --cluster %s --input %s --work-directory %s %s"
+                .formatted(cluster.getClusterFilePath(), archive, workDirectory, options));
+        try {
+            assertThat(restore.inputReader().lines().anyMatch(line -> line.contains("--skip-token-wait")))
+                    .isTrue();
+            assertThat(workDirectory).isNotEmptyDirectory();
+            restore.toHandle().destroy();
+            restore.waitFor();
+            assertThat(workDirectory).isEmptyDirectory();
+        } finally {
+            restore.destroyForcibly().waitFor();
         }
     }
 

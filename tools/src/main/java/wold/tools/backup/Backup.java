@@ -68,8 +68,7 @@ public final class Backup {
         List<TableSchema> earlierTables = fetchSchemas();
         boolean precedesSnapshot = options.workerCount == 1 || !SnapshotLease.hasCut(cluster, snapshotToken);
         directory.createDirectories(List.of());
-        var shutdownHook = new Thread(this::abortSnapshot);
-        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        var shutdownHook = new ShutdownHook(this::abortSnapshot);
         try (var lease = SnapshotLease.createSnapshot(cluster, snapshotToken, options.leaseSeconds, log);
                 var progress = new ProgressReporter(log, "shards", selectShards(lease).length)) {
             int[] shards = selectShards(lease);
@@ -118,7 +117,7 @@ public final class Backup {
             abortSnapshot();
             throw exception;
         } finally {
-            removeShutdownHook(shutdownHook);
+            shutdownHook.close();
         }
     }
 
@@ -209,14 +208,6 @@ public final class Backup {
         } catch (CommandException _) {
             log.printf("Cannot release the snapshot; its lease ends in %d s.%n", options.leaseSeconds)
                     .flush();
-        }
-    }
-
-    private static void removeShutdownHook(Thread hook) {
-        try {
-            Runtime.getRuntime().removeShutdownHook(hook);
-        } catch (IllegalStateException _) {
-            // The hook is running, and has made the reads fail.
         }
     }
 }

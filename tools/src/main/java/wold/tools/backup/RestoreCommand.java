@@ -36,6 +36,7 @@ import wold.tools.encryption.FileKeyOptions;
         description = "Create tables from a backup, an archive or a DynamoDB export. Run it again to resume.")
 public final class RestoreCommand implements Runnable {
     private static final Pattern KEY_PATTERN = Pattern.compile("(.+):([SNB])", Pattern.CASE_INSENSITIVE);
+    private static final int MAX_DELETE_ATTEMPTS = 100;
 
     @Mixin
     private ClusterFileOption cluster = new ClusterFileOption();
@@ -137,6 +138,7 @@ public final class RestoreCommand implements Runnable {
 
     private void restoreCut(ArchiveCut cut) throws IOException {
         Path directory = Files.createTempDirectory(workDirectory, "wold-restore-");
+        var shutdownHook = new ShutdownHook(() -> deleteWorkDirectory(directory));
         Objects.requireNonNull(spec)
                 .commandLine()
                 .getErr()
@@ -149,6 +151,14 @@ public final class RestoreCommand implements Runnable {
                             .collect(Collectors.toSet()),
                     directory));
         } finally {
+            deleteWorkDirectory(directory);
+            shutdownHook.close();
+        }
+    }
+
+    /** Repeats the deletion, because the merge can still create files during a shutdown. */
+    private static void deleteWorkDirectory(Path directory) {
+        for (int attempt = 0; attempt < MAX_DELETE_ATTEMPTS && Files.exists(directory); attempt++) {
             IoUtil.delete(directory.toFile(), true);
         }
     }

@@ -58,6 +58,10 @@ final class HostsFile {
         return hosts;
     }
 
+    private static boolean isIpAddress(String text) {
+        return NetUtil.isValidIpV4Address(text) || NetUtil.isValidIpV6Address(text);
+    }
+
     private static Host parseHost(String line) {
         String[] fields = line.split("\\h+", -1);
         if (!line.matches("\\H+\\h+\\H+(\\h+[0-9]{1,4}){0,2}")) {
@@ -72,6 +76,9 @@ final class HostsFile {
             throw new IllegalArgumentException("gateway count is " + gatewayCount + ", expected 0 to " + nodeCount);
         }
         checkHostName(fields[0]);
+        if (isIpAddress(fields[1]) && !isIpAddress(fields[0])) {
+            throw new IllegalArgumentException("site " + fields[1] + " is an IP address, expected HOST before SITE");
+        }
         return new Host(fields[0], fields[1], nodeCount, gatewayCount);
     }
 }

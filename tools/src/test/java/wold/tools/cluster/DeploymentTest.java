@@ -144,6 +144,7 @@ class DeploymentTest {
             127.0.0.4 a 0   | hosts.txt:6: node count is 0
             127.0.0.4 a 1 2 | hosts.txt:6: gateway count is 2
             127.0.0.2 a     | hosts.txt:6: host 127.0.0.2 is listed twice
+            a 127.0.0.4     | hosts.txt:6: site 127.0.0.4 is an IP address
             ../up a         | hosts.txt:6: "../up" is not a host name
             127.0.0.4 d     | cannot create the cluster
             """)
