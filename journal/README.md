@@ -1,7 +1,7 @@
 # Journal
 
 Each entry has one decision's problem, options, measurements and wrong guesses. It describes the commits that it names;
-[the manual](../README.md#documentation) describes the current code. [experiments/](experiments) has the programs and plots.
+[the manual](../docs/README.md) describes the current code. [experiments/](experiments) has the programs and plots.
 
 ## Goals and method
 
@@ -126,6 +126,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 
 - [checks-of-0.4.0](checks-of-0.4.0.md): The comparison with 0.3.0, the reproduction scripts, and what independent model testers found.
 - [stream-and-rights-checks](stream-and-rights-checks.md): A model tester's checks of streams under faults, limited keys and the access log.
+- [manual-trial](manual-trial.md): A model deployed, restored and upgraded a cluster by the manual alone.
 - [simulator](simulator.md): A deterministic simulator runs the production classes, and a checker reads its histories.
 - [measurements](measurements.md): Runs on one machine.
 - [failover-runs](failover-runs.md): Runs of faults under load on one machine.
