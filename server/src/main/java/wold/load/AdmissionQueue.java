@@ -51,6 +51,9 @@ public final class AdmissionQueue {
     /** Credit is earned this many times more slowly than it is used. */
     private static final int BURST_CREDIT_DIVISOR = 2;
 
+    /** The slack of a write allows for this latency after its start. A cold link or loop takes longer. */
+    private static final long USUAL_LATENCY_NANOS = MILLISECONDS.toNanos(120);
+
     /** The leader site's CPU time for a write. */
     private static final long WRITE_COST_NANOS = 4_000;
 
@@ -83,6 +86,8 @@ public final class AdmissionQueue {
     /** The cost of the writes that have entered the queue, less that of those that have started from it. */
     private final SlidingSum backlogGrowthNanos = new SlidingSum(HISTORY_INTERVAL_COUNT);
 
+    private final WriteLatencyMeter latencyMeter = new WriteLatencyMeter();
+    private long excessLatencyNanos;
     private long nextSequence;
     private long budgetNanos = MAX_BUDGET_NANOS;
     private long previousLagNanos;
@@ -142,6 +147,7 @@ public final class AdmissionQueue {
     /** Counts writes that start, or with a negative {@code count}, writes that have their outcome. */
     public void addUnfinished(int count) {
         unfinishedCount += count;
+        latencyMeter.addStarted(Math.max(0, count));
         finishedCount.addValue(Math.max(0, -count));
     }
 
@@ -237,6 +243,7 @@ public final class AdmissionQueue {
             // Receiving and refusing writes has displaced their execution, so the gateways must refuse them.
             exhaustBurstCredit();
         }
+        excessLatencyNanos = Math.max(0, latencyMeter.sampleLatencyNanos(clock.getNanos(), unfinishedCount) - USUAL_LATENCY_NANOS);
         refusedCostNanos.startInterval();
         backlogGrowthNanos.startInterval();
         historyNanos.addValue(elapsedNanos);
@@ -267,7 +274,7 @@ public final class AdmissionQueue {
         while (!writes.isEmpty()) {
             QueuedWrite write = (hasBurstCredit() ? writesByDeadline : writes).getFirst();
             boolean isExpired = nowNanos - write.arrivalNanos > maxWaitNanos
-                    && (!hasBurstCredit() || nowNanos > write.latestStartNanos);
+                    && (!hasBurstCredit() || nowNanos + excessLatencyNanos > write.latestStartNanos);
             if (policy.checkQueuedWrite(isExpired, queuedCostNanos, maxWaitNanos) == null) {
                 return;
             }
@@ -278,7 +285,7 @@ public final class AdmissionQueue {
 
     /** Prefers the writes that can still finish in time. If none can, the newest has the best chance. */
     private QueuedWrite findMostUrgentWrite(long nowNanos) {
-        QueuedWrite timelyWrite = writesByDeadline.ceiling(new QueuedWrite(nowNanos, -1, () -> {}, 0, 0));
+        QueuedWrite timelyWrite = writesByDeadline.ceiling(new QueuedWrite(nowNanos + excessLatencyNanos, -1, () -> {}, 0, 0));
         return timelyWrite == null ? writesByDeadline.getLast() : timelyWrite;
     }
 
