@@ -196,8 +196,8 @@ public final class AdmissionPolicy {
 
     /** Checks the queue's oldest write. */
     @Nullable
-    Refusal checkQueuedWrite(boolean isExpired, long queuedCostNanos, long maxWaitNanos) {
-        return refuseIf(isExpired || queuedCostNanos > 2 * maxWaitNanos, Refusal.WRITE_QUEUE);
+    Refusal checkQueuedWrite(long waitNanos, long queuedCostNanos, long maxWaitNanos) {
+        return refuseIf(waitNanos > maxWaitNanos || queuedCostNanos > 2 * maxWaitNanos, Refusal.WRITE_QUEUE);
     }
 
     /** Outcomes on disk may take four times {@code maxLedgerBytes}. Large ones get half, and the last sixteenth is for small details. */

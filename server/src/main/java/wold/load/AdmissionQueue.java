@@ -2,8 +2,7 @@ package wold.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Comparator;
-import java.util.TreeSet;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import wold.time.Clock;
 
@@ -21,8 +20,7 @@ import wold.time.Clock;
  * <p>Writes also wait while they are ahead of the running checkpoint.
  *
  * <p>The backlog of a failover or a pause drains by itself, and refusing it would make it late. So a loop earns burst credit
- * while it has no backlog. Until a backlog has used that up, only the budget applies, and the writes start in the order of their clients'
- * deadlines. Those that would miss theirs anyway start last (journal/leader-changes.md).
+ * while it has no backlog. Until a backlog has used that up, only the budget applies (journal/leader-changes.md).
  */
 public final class AdmissionQueue {
     /** Allows larger batches, and a sixth more capacity, than a budget of 2 ms (journal/load-control.md). */
@@ -51,9 +49,6 @@ public final class AdmissionQueue {
     /** Credit is earned this many times more slowly than it is used. */
     private static final int BURST_CREDIT_DIVISOR = 2;
 
-    /** The slack of a write allows for this latency after its start. A cold link or loop takes longer. */
-    private static final long USUAL_LATENCY_NANOS = MILLISECONDS.toNanos(120);
-
     /** The leader site's CPU time for a write. */
     private static final long WRITE_COST_NANOS = 4_000;
 
@@ -69,26 +64,16 @@ public final class AdmissionQueue {
         REFUSE
     }
 
-    /** A write that starts after {@code latestStartNanos} is unlikely to finish within its client's timeout. */
-    private record QueuedWrite(long latestStartNanos, long sequence, Runnable retry, long costNanos, long arrivalNanos) {}
+    private record QueuedWrite(Runnable retry, long costNanos, long arrivalNanos) {}
 
     private final Clock clock;
     private final AdmissionPolicy policy;
     private final long maxWaitNanos;
-    private final TreeSet<QueuedWrite> writes = new TreeSet<>(Comparator.comparingLong(QueuedWrite::sequence));
-    private final TreeSet<QueuedWrite> writesByDeadline = new TreeSet<>(
-            Comparator.comparingLong(QueuedWrite::latestStartNanos).thenComparingLong(QueuedWrite::sequence));
+    private final ArrayDeque<QueuedWrite> writes = new ArrayDeque<>();
     private final SlidingSum finishedCount = new SlidingSum(HISTORY_INTERVAL_COUNT);
     private final SlidingSum conflictCount = new SlidingSum(HISTORY_INTERVAL_COUNT);
     private final SlidingSum startedCostNanos = new SlidingSum(HISTORY_INTERVAL_COUNT);
-    private final SlidingSum refusedCostNanos = new SlidingSum(HISTORY_INTERVAL_COUNT);
     private final SlidingSum historyNanos = new SlidingSum(HISTORY_INTERVAL_COUNT);
-    /** The cost of the writes that have entered the queue, less that of those that have started from it. */
-    private final SlidingSum backlogGrowthNanos = new SlidingSum(HISTORY_INTERVAL_COUNT);
-
-    private final WriteLatencyMeter latencyMeter = new WriteLatencyMeter();
-    private long excessLatencyNanos;
-    private long nextSequence;
     private long budgetNanos = MAX_BUDGET_NANOS;
     private long previousLagNanos;
     private long extensionNanos;
@@ -130,24 +115,15 @@ public final class AdmissionQueue {
         return decision;
     }
 
-    /**
-     * Runs {@code retry} once, later. If it calls {@link #admitWrite} again, the decision is START or REFUSE.
-     *
-     * @param slackNanos for how long the write can wait and still finish within its client's timeout; may be negative
-     */
-    public void addWrite(long costNanos, long slackNanos, Runnable retry) {
-        long nowNanos = clock.getNanos();
-        var write = new QueuedWrite(nowNanos + slackNanos, nextSequence++, retry, costNanos, nowNanos);
-        writes.add(write);
-        writesByDeadline.add(write);
-        backlogGrowthNanos.addValue(costNanos);
+    /** Runs {@code retry} once, later. If it calls {@link #admitWrite} again, the decision is START or REFUSE. */
+    public void addWrite(long costNanos, Runnable retry) {
+        writes.add(new QueuedWrite(retry, costNanos, clock.getNanos()));
         queuedCostNanos += costNanos;
     }
 
     /** Counts writes that start, or with a negative {@code count}, writes that have their outcome. */
     public void addUnfinished(int count) {
         unfinishedCount += count;
-        latencyMeter.addStarted(Math.max(0, count));
         finishedCount.addValue(Math.max(0, -count));
     }
 
@@ -163,17 +139,18 @@ public final class AdmissionQueue {
     public void finishIteration() {
         if (!writes.isEmpty()) {
             long nowNanos = clock.getNanos();
-            refuseExpiredWrites(nowNanos);
+            while (!writes.isEmpty()
+                    && policy.checkQueuedWrite(nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, maxWaitNanos)
+                            != null) {
+                retryWrite(writes.removeFirst(), Decision.REFUSE);
+            }
             // FIFO order has the shortest maximum wait. If some writes will expire in any order, they should be the
             // oldest.
             boolean isNewestFirst = !writes.isEmpty()
+                    && !hasBurstCredit()
                     && estimateDrainNanos() > writes.getLast().arrivalNanos + maxWaitNanos - nowNanos;
             while (!writes.isEmpty() && hasRoom()) {
-                QueuedWrite write = hasBurstCredit()
-                        ? findMostUrgentWrite(nowNanos)
-                        : isNewestFirst ? writes.getLast() : writes.getFirst();
-                backlogGrowthNanos.addValue(-write.costNanos);
-                retryWrite(write, Decision.START);
+                retryWrite(isNewestFirst ? writes.removeLast() : writes.removeFirst(), Decision.START);
             }
         }
         spentNanos = 0;
@@ -197,7 +174,7 @@ public final class AdmissionQueue {
         budgetNanos = 0;
     }
 
-    /** Applies the window at once. The warm-up calls it to compile that path. */
+    /** Applies the window at once, so that the warm-up compiles that path. */
     public void exhaustBurstCredit() {
         burstCreditNanos = MIN_BURST_CREDIT_NANOS;
     }
@@ -234,18 +211,10 @@ public final class AdmissionQueue {
     /** {@code isShedding} says whether gateways refuse requests for this node, which hides the backlog. */
     void finishInterval(long elapsedNanos, boolean isShedding) {
         boolean hasBacklog = isShedding || isWindowFull() || getDelayNanos() > AdmissionLevel.TARGET_DELAY_NANOS / 2;
-        // A backlog that shrinks without refusals is no overload.
-        boolean isDraining = !isShedding && !isWindowFull() && backlogGrowthNanos.getSum() < 0;
-        long creditChangeNanos = hasBacklog ? (isDraining ? 0 : -elapsedNanos) : elapsedNanos / BURST_CREDIT_DIVISOR;
-        burstCreditNanos =
-                Math.clamp(burstCreditNanos + creditChangeNanos, MIN_BURST_CREDIT_NANOS, MAX_BURST_CREDIT_NANOS);
-        if (refusedCostNanos.getSum() > startedCostNanos.getSum()) {
-            // Receiving and refusing writes has displaced their execution, so the gateways must refuse them.
-            exhaustBurstCredit();
-        }
-        excessLatencyNanos = Math.max(0, latencyMeter.sampleLatencyNanos(clock.getNanos(), unfinishedCount) - USUAL_LATENCY_NANOS);
-        refusedCostNanos.startInterval();
-        backlogGrowthNanos.startInterval();
+        burstCreditNanos = Math.clamp(
+                burstCreditNanos + (hasBacklog ? -elapsedNanos : elapsedNanos / BURST_CREDIT_DIVISOR),
+                MIN_BURST_CREDIT_NANOS,
+                MAX_BURST_CREDIT_NANOS);
         historyNanos.addValue(elapsedNanos);
         historyNanos.startInterval();
         finishedCount.startInterval();
@@ -270,25 +239,6 @@ public final class AdmissionQueue {
                 + isWindowFull() + ", hasCheckpointBacklog=" + hasCheckpointBacklog;
     }
 
-    private void refuseExpiredWrites(long nowNanos) {
-        while (!writes.isEmpty()) {
-            QueuedWrite write = (hasBurstCredit() ? writesByDeadline : writes).getFirst();
-            boolean isExpired = nowNanos - write.arrivalNanos > maxWaitNanos
-                    && (!hasBurstCredit() || nowNanos + excessLatencyNanos > write.latestStartNanos);
-            if (policy.checkQueuedWrite(isExpired, queuedCostNanos, maxWaitNanos) == null) {
-                return;
-            }
-            refusedCostNanos.addValue(write.costNanos);
-            retryWrite(write, Decision.REFUSE);
-        }
-    }
-
-    /** Prefers the writes that can still finish in time. If none can, the newest has the best chance. */
-    private QueuedWrite findMostUrgentWrite(long nowNanos) {
-        QueuedWrite timelyWrite = writesByDeadline.ceiling(new QueuedWrite(nowNanos + excessLatencyNanos, -1, () -> {}, 0, 0));
-        return timelyWrite == null ? writesByDeadline.getLast() : timelyWrite;
-    }
-
     private long estimateDrainNanos() {
         return (long) ((double) queuedCostNanos * historyNanos.getSum() / Math.max(1, startedCostNanos.getSum()));
     }
@@ -306,8 +256,6 @@ public final class AdmissionQueue {
     }
 
     private void retryWrite(QueuedWrite write, Decision decision) {
-        writes.remove(write);
-        writesByDeadline.remove(write);
         queuedCostNanos -= write.costNanos;
         retryDecision = decision;
         write.retry.run();

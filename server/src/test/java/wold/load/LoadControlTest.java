@@ -18,7 +18,6 @@ class LoadControlTest {
     private static final int SHARD_COUNT = 2;
     private static final int FIRST_LEADER_ID = 2;
     private static final int MAX_WAIT_MILLIS = 300;
-    private static final int SLACK_MILLIS = 650;
 
     private final ManualClock clock = new ManualClock();
     private final LoopContext context =
@@ -40,8 +39,8 @@ class LoadControlTest {
         assertThat(queue.admitWrite(costNanos)).isEqualTo(AdmissionQueue.Decision.START);
         assertThat(queue.admitWrite(costNanos)).isEqualTo(AdmissionQueue.Decision.WAIT);
 
-        queue.addWrite(costNanos, 0, () -> queue.admitWrite(costNanos));
-        queue.addWrite(costNanos, 0, () -> queue.admitWrite(costNanos));
+        queue.addWrite(costNanos, () -> queue.admitWrite(costNanos));
+        queue.addWrite(costNanos, () -> queue.admitWrite(costNanos));
         queue.finishIteration();
         queue.finishIteration();
         assertThat(queue.getQueuedCount()).isOne();
@@ -75,43 +74,6 @@ class LoadControlTest {
         assertThat(policy.getRefusalCounts())
                 .containsEntry(Refusal.WRITE_QUEUE, (long) refusedIds.size())
                 .containsEntry(Refusal.ADMISSION_LEVEL, 0L);
-    }
-
-    @Test
-    void startsABurstByDeadlineAndLateWritesLast() {
-        runTicks(1_000, 0, 0);
-        submitWrite(0, MAX_BUDGET_NANOS + 1);
-        submitWrite(1, MAX_BUDGET_NANOS + 1, 600);
-        submitWrite(2, MAX_BUDGET_NANOS + 1, -50);
-        submitWrite(3, MAX_BUDGET_NANOS + 1, 100);
-        runTicks(5, 0, 0);
-        assertThat(startedIds).containsExactly(0, 3, 1, 2);
-    }
-
-    @Test
-    void refusesNothingOfABacklogThatDrainsForLongerThanTheBurstCredit() {
-        runTicks(1_000, 0, 0);
-        // Four writes start in each tick of 5 ms, so the backlog waits for 350 ms and takes almost 3 s to drain.
-        long costNanos = MAX_BUDGET_NANOS / 4;
-        IntStream.range(0, 280).forEach(id -> submitWrite(id, costNanos));
-        for (int tick = 0; tick < 700; tick++) {
-            IntStream.range(0, 3 + tick % 2).forEach(id -> submitWrite(id, costNanos));
-            runTicks(1, 0, 0);
-            assertThat(policy.isShedding()).isFalse();
-        }
-        assertThat(refusedIds).isEmpty();
-        assertThat(queue.getQueuedCount()).isZero();
-    }
-
-    @Test
-    void endsABurstOnceItRefusesMoreThanItStarts() {
-        runTicks(1_000, 0, 0);
-        for (int tick = 0; tick < 120; tick++) {
-            IntStream.range(0, 4).forEach(id -> submitWrite(id, MAX_BUDGET_NANOS, 0));
-            runTicks(1, 0, 0);
-        }
-        assertThat(queue.hasBurstCredit()).isFalse();
-        assertThat(policy.isShedding()).isTrue();
     }
 
     @Test
@@ -228,13 +190,9 @@ class LoadControlTest {
     }
 
     private void submitWrite(int id, long costNanos) {
-        submitWrite(id, costNanos, SLACK_MILLIS);
-    }
-
-    private void submitWrite(int id, long costNanos, int slackMillis) {
         switch (queue.admitWrite(costNanos)) {
             case START -> startedIds.add(id);
-            case WAIT -> queue.addWrite(costNanos, MILLISECONDS.toNanos(slackMillis), () -> submitWrite(id, costNanos));
+            case WAIT -> queue.addWrite(costNanos, () -> submitWrite(id, costNanos));
             case REFUSE -> refusedIds.add(id);
         }
     }

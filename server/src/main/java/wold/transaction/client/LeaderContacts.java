@@ -11,21 +11,12 @@ import wold.routing.Router;
 final class LeaderContacts {
     static final int PROBE_INTERVAL_MILLIS = 100;
 
-    /** A busy leader answers a gateway's writes to one shard at shorter intervals. */
-    private static final int MAX_ANSWER_GAP_MILLIS = 200;
-
-    /** Writes that start together can finish this far apart. */
-    private static final int MAX_REORDERING_MILLIS = 100;
-
     private static final long NO_ELECTION = Long.MIN_VALUE;
 
     private final Router router;
     private long[] answerMillisByShard = {};
     private long[] nextProbeMillisByShard = {};
     private int[] leaderIdByShard = {};
-    private long[] commitMillisByShard = {};
-    /** The deadline of the write that committed last. */
-    private long[] committedDeadlineMillisByShard = {};
 
     LeaderContacts(Router router) {
         this.router = router;
@@ -41,10 +32,6 @@ final class LeaderContacts {
         answerMillisByShard = Arrays.copyOf(answerMillisByShard, groupCount);
         nextProbeMillisByShard = Arrays.copyOf(nextProbeMillisByShard, groupCount);
         leaderIdByShard = Arrays.copyOf(leaderIdByShard, groupCount);
-        commitMillisByShard = Arrays.copyOf(commitMillisByShard, groupCount);
-        committedDeadlineMillisByShard = Arrays.copyOf(committedDeadlineMillisByShard, groupCount);
-        Arrays.fill(commitMillisByShard, oldCount, groupCount, Long.MIN_VALUE);
-        Arrays.fill(committedDeadlineMillisByShard, oldCount, groupCount, Long.MIN_VALUE);
         Arrays.fill(answerMillisByShard, oldCount, groupCount, Long.MIN_VALUE);
         Arrays.fill(nextProbeMillisByShard, oldCount, groupCount, NO_ELECTION);
     }
@@ -55,17 +42,6 @@ final class LeaderContacts {
         answerMillisByShard[shard] = nowMillis;
         leaderIdByShard[shard] = leaderId;
         recordElectionEnd(shard);
-    }
-
-    void recordCommit(int shard, long deadlineMillis, long nowMillis) {
-        commitMillisByShard[shard] = nowMillis;
-        committedDeadlineMillisByShard[shard] = deadlineMillis;
-    }
-
-    /** Returns whether the leader, which starts a backlog in the order of its deadlines, is still committing earlier writes. */
-    boolean isBehindBacklog(int shard, long deadlineMillis, long nowMillis) {
-        return commitMillisByShard[shard] > nowMillis - MAX_ANSWER_GAP_MILLIS
-                && committedDeadlineMillisByShard[shard] < deadlineMillis + MAX_REORDERING_MILLIS;
     }
 
     void recordElectionEnd(int shard) {

@@ -402,7 +402,6 @@ public final class RequestRouter {
             long elapsedMillis = (long) getElapsedMillis(pending);
             // The first comparison spares most checks from reading the request, which has left the CPU cache.
             if (elapsedMillis < settings.get().resendMillis()
-                    || (contacts.isBehindBacklog(pending.shard, pending.deadlineMillis, timers.getNowMillis()) && isWrite(pending.request))
                     || elapsedMillis < getResendMillis(pending.request) * Math.min(pending.sendCount, 2L)) {
                 return;
             }
@@ -477,7 +476,6 @@ public final class RequestRouter {
         pending.callback = null;
         pending.request = null;
         if (result instanceof Result.Committed) {
-            contacts.recordCommit(pending.shard, pending.deadlineMillis, timers.getNowMillis());
             double errorMillis = getElapsedMillis(pending) - roundTripMillis;
             roundTripMillis += roundTripMillis == 0
                     ? errorMillis

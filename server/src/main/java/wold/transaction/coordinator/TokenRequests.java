@@ -302,7 +302,7 @@ public final class TokenRequests {
                         prediction == null ? null : prediction.plan(),
                         operationShards,
                         abandonedAttempt);
-            case WAIT -> admission.queueWrite(caller, costNanos, () -> resumeSubmit(leader, caller, submit, prediction));
+            case WAIT -> admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit, prediction));
             case REFUSE -> {}
         }
     }

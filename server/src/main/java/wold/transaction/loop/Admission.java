@@ -3,7 +3,6 @@ package wold.transaction.loop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +34,6 @@ public final class Admission {
 
     /** The time in which the transport and the gateway take a reply over into their own budgets. */
     private static final int REPLAY_CHARGE_MILLIS = 25;
-
-    /** A write that starts behind a backlog needs the rest of its client's timeout for the replication and both messages. */
-    private static final int LATEST_START_PERCENT = 65;
 
     private final Router router;
     private final TimerWheel timers;
@@ -101,11 +97,10 @@ public final class Admission {
     }
 
     /** Runs {@code retry} when the write's wait ends. It must handle the request again, since the state has changed. */
-    public void queueWrite(Caller caller, long costNanos, Runnable retry) {
+    public void queueWrite(long costNanos, Runnable retry) {
         long byteCount = AdmissionQueue.estimateRetainedBytes(costNanos);
         memory.getQueuedWriteBudget().addBytes(byteCount);
-        long slackMillis = settings.get().clientTimeoutMillis() * (long) LATEST_START_PERCENT / 100 - getAgeMillis(caller);
-        queue.addWrite(costNanos, TimeUnit.MILLISECONDS.toNanos(slackMillis), () -> {
+        queue.addWrite(costNanos, () -> {
             memory.getQueuedWriteBudget().addBytes(-byteCount);
             retry.run();
         });
@@ -237,12 +232,9 @@ public final class Admission {
     }
 
     private @Nullable Refusal checkQueueEntry(Caller caller) {
-        return policy.checkQueueEntry(getAgeMillis(caller), settings.get().clientTimeoutMillis());
-    }
-
-    /** Returns the time since the request reached its gateway, without its last transmission. */
-    private long getAgeMillis(Caller caller) {
-        return timers.getNowMillis() - (caller.deadlineMillis() - settings.get().requestTimeoutMillis());
+        long arrivalMillis = caller.deadlineMillis() - settings.get().requestTimeoutMillis();
+        return policy.checkQueueEntry(
+                timers.getNowMillis() - arrivalMillis, settings.get().clientTimeoutMillis());
     }
 
     private @Nullable Refusal checkQueueMemory(long costNanos) {

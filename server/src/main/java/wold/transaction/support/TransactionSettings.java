@@ -32,7 +32,7 @@ public record TransactionSettings(
     public static final TransactionSettings DEFAULT = new TransactionSettings(
             RetentionPolicy.REPLAY_PERIOD.toMillis(), 1_000, 2_000, 400, 700, 200, 1L << 30, 48L << 20);
 
-    /** Returns the longest wait for admission under overload. It ends before the gateway sends the request again. */
+    /** Returns the longest wait for admission. It ends before the gateway sends the request again. */
     public long getMaxQueueNanos() {
         return TimeUnit.MILLISECONDS.toNanos(resendMillis) * 3 / 4;
     }
