@@ -37,6 +37,10 @@ Raft's notion of a caught-up voter allows some lag, and lost old items in 6 of 4
 
 `wold check --seed 7 --seconds 240 --shards 2 --nodes-per-site 1 --rate 300` passed with 26,045 commits, while over 40 splits met its faults. With `--seed 11 --nodes-per-site 2 --loops 1`, global indexes and the final way of founding a child, it passed with 26,740 commits and over 38 splits.
 
+With 6 to 23 splits in every seed, also during the final fault, 1 of 5,500 seeds failed: the removal of a node with small catch-up windows took 62 s of the allowed 60, after 20 requests for splits.
+
+On three real nodes, splits ran beside three backups, a restore and `bench --streams`, and two more followed from `split_size_mib = 12`. The audit passed, and the restored table had all 150,000 accounts.
+
 No test isolates the second ownership check of a plain write that resumes after a load. A scenario for it passed without the check, because a restarted node refills its cache, and was removed.
 
 ## Results
