@@ -61,6 +61,11 @@ public interface LoopStorage {
         return 0;
     }
 
+    /** Returns whether writes have used half of the space that the checkpoint has released to them. */
+    default boolean isCheckpointUrgent() {
+        return false;
+    }
+
     /** Returns the share of the disk's reserve that will be free after a checkpoint, from 0 to 100. */
     default int getReservePercent() {
         return 100;

@@ -218,6 +218,11 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     }
 
     @Override
+    public boolean isCheckpointUrgent() {
+        return checkpointer.isUrgent();
+    }
+
+    @Override
     public int getReservePercent() {
         return checkpointer.getReservePercent();
     }

@@ -118,6 +118,10 @@ public final class Checkpointer {
         return pressure;
     }
 
+    public boolean isUrgent() {
+        return isUrgent;
+    }
+
     public int getReservePercent() {
         return reservePercent;
     }

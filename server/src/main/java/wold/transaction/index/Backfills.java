@@ -8,6 +8,7 @@ import java.util.Map;
 import wold.item.IndexSchema;
 import wold.load.BackgroundQueue;
 import wold.routing.Router;
+import wold.runtime.LoopStorage;
 import wold.time.TimerWheel;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.participant.TailItems;
@@ -27,15 +28,18 @@ public final class Backfills {
     private final TimerWheel timers;
     private final BackgroundQueue background;
     private final RequestRouter requests;
+    private final LoopStorage storage;
     private final Map<Id, ShardBackfill> backfillsById = new HashMap<>();
     private final ArrayDeque<ShardBackfill> queue = new ArrayDeque<>();
     private final List<ShardBackfill> running = new ArrayList<>();
 
-    public Backfills(Router router, TimerWheel timers, BackgroundQueue background, RequestRouter requests) {
+    public Backfills(
+            Router router, TimerWheel timers, BackgroundQueue background, RequestRouter requests, LoopStorage storage) {
         this.router = router;
         this.timers = timers;
         this.background = background;
         this.requests = requests;
+        this.storage = storage;
     }
 
     /** The controller repeats the request, which is how a new leader resumes. */
@@ -93,9 +97,17 @@ public final class Backfills {
             ShardBackfill backfill = queue.remove();
             if (backfill.hasWork()) {
                 running.add(backfill);
-                background.submitTask(
-                        MAX_YIELD_MILLIS, () -> backfill.copyPage(isComplete -> finishPage(backfill, isComplete)));
+                background.submitTask(MAX_YIELD_MILLIS, () -> copyPage(backfill));
             }
+        }
+    }
+
+    /** Clients' writes keep half of the free space of the write buffers, for the pauses of a checkpoint. */
+    private void copyPage(ShardBackfill backfill) {
+        if (storage.isCheckpointUrgent()) {
+            finishPage(backfill, false);
+        } else {
+            backfill.copyPage(isComplete -> finishPage(backfill, isComplete));
         }
     }
 

@@ -54,7 +54,7 @@ public final class EntryWriter {
         }
         RecentEntries recent = leader.recentEntries == null ? trackEntries(leader) : leader.recentEntries;
         Result refusal = recent.coversChangesAfter(request.timestamp())
-                ? admission.findRefusal(caller, leader.lacksSpace(entries))
+                ? admission.findBulkRefusal(caller, leader.lacksSpace(entries))
                 : new Result.Refused(Result.Cause.STALE);
         if (refusal != null || leader.isTableDropped(entries.getFirst().key())) {
             leader.sendReply(caller, refusal == null ? new Result.Refused(Result.Cause.TABLE_DELETED) : refusal);

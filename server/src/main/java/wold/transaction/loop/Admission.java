@@ -118,6 +118,13 @@ public final class Admission {
         return refusal == null ? null : createResult(refusal);
     }
 
+    /** As {@link #findRefusal}, for a write that bypasses the queue. It must not take the space for which queued writes wait. */
+    public @Nullable Result findBulkRefusal(Caller caller, boolean lacksSpace) {
+        return storage.getPressure() == LoopStorage.Pressure.CHECKPOINT_BACKLOG
+                ? new Result.Refused(Refusal.WRITE_QUEUE)
+                : findRefusal(caller, lacksSpace);
+    }
+
     /** Deletions may use half of the reserve of the leader and its quorum, and nothing else may use any. */
     public boolean lacksSpace(Replica replica, List<Operation> operations) {
         return (storage.getPressure() == LoopStorage.Pressure.DISK_FULL || replica.lacksQuorumSpace())
