@@ -59,6 +59,7 @@ class ValidationOrderTest {
             BatchWriteItem | {'RequestItems':{'accounts':[{'DeleteRequest':{'Key':$K}}],'events':[]}} | Value at 'RequestItems.events.member'
             TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':$K}}],'ReturnConsumedCapacity':'X'} | at 'returnConsumedCapacity'
             TransactWriteItems | {'TransactItems':[{'Put':{}},{'Put':{'ReturnValuesOnConditionCheckFailure':'é'}}]} | at 'transactItems.2.member.put.returnValuesOnConditionCheckFailure'
+            CreateTable | {'TableName':'orders','LocalSecondaryIndexes':[{'IndexName':'l','KeySchema':[{'AttributeName':'a','KeyType':'HASH'}],'Projection':{'ProjectionType':'ALL'}}],'GlobalSecondaryIndexes':[{'IndexName':'g','KeySchema':[{'AttributeName':'a','KeyType':'HASH'}],'Projection':{'ProjectionType':'ALL'}}]} | detected: Value 'g'
             CreateTable | {'TableName':'orders','KeySchema':[{'AttributeName':'é','KeyType':'X'}]} | at 'keySchema.1.member.keyType'
             CreateTable | {'KeySchema':[],'AttributeDefinitions':[],'TableName':''} | at 'tableName'
             UpdateTimeToLive | {'TableName':'accounts','TimeToLiveSpecification':{'Enabled':true,'AttributeName':''}} | at 'timeToLiveSpecification.attributeName'

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * A randomized model of the rules for global indexes in docs/contributors/protocol.md. It takes durable votes and atomic commitment from
+ * A randomized model of the rules in docs/contributors/global-indexes.md. It takes durable votes and atomic commitment from
  * {@link TransactionModel}. Each item has a shard of its own, and all entries share another. Every message is delayed arbitrarily.
  */
 final class GlobalIndexModel {

@@ -75,7 +75,8 @@ public final class Violations {
             violations.forEach(violation -> located.add(locateViolation(parser, violation)));
         }
         violations.clear();
-        located.sort(Comparator.comparingInt(violation -> memberOrder.indexOf(violation.path())));
+        located.sort(Comparator.comparingInt(violation ->
+                memberOrder.indexOf(String.valueOf(violation.path()).split("\\.", 2)[0])));
         return new ConstraintException(
                 located.stream().map(Violation::constraint).toList());
     }
