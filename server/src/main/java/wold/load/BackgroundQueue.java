@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wold.time.Clock;
 
 /**
- * Makes one loop's bulk work yield to writes: large pages, backups, catch-up and backfills (journal/background-work.md).
+ * Makes one loop's bulk work yield to writes: large pages, backups and catch-up (journal/background-work.md).
  * While the loop replicates writes and delays them, tasks start at {@link #MIN_BYTES_PER_SECOND}, or at their deadlines.
  */
 public final class BackgroundQueue {
@@ -58,6 +58,10 @@ public final class BackgroundQueue {
     /** Returns the limit for the entries and snapshots that a replica has missed. It exceeds the rate at which the log grows. */
     public long getMaxCatchUpBytesPerSecond() {
         return isYielding ? MIN_BYTES_PER_SECOND + writeBytesPerSecond * 3 / 2 : Long.MAX_VALUE;
+    }
+
+    public boolean isYielding() {
+        return isYielding;
     }
 
     /** Any thread may call it. */

@@ -274,7 +274,7 @@ final class LoopAssembly {
                         items,
                         indexChanges,
                         new EntryWriter(context, timers, admission, scratch, items),
-                        new Backfills(router, timers, loadControl.getBackgroundQueue(), requests, storage)));
+                        new Backfills(router, timers, loadControl, requests, storage)));
         prefetcher = new MessagePrefetcher(contention, items, attempts);
     }
 }

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import wold.item.IndexSchema;
-import wold.load.BackgroundQueue;
+import wold.load.LoadControl;
 import wold.routing.Router;
 import wold.runtime.LoopStorage;
 import wold.time.TimerWheel;
@@ -16,28 +16,31 @@ import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Result;
 import wold.transaction.replica.ShardLeader;
 
-/** Runs the backfills of the shards that one loop leads, a few pages at a time, as background work. */
+/** Runs the backfills of the shards that one loop leads, a few pages at a time, at the {@link BackfillPace}. */
 public final class Backfills {
     private static final int MAX_CONCURRENT_PAGES = 4;
-    private static final int MAX_YIELD_MILLIS = 10_000;
+    private static final int CLEANUP_MILLIS = 10_000;
     private static final int RETRY_MILLIS = 200;
+    private static final int POLL_MILLIS = 5;
 
     private record Id(int shard, int indexId) {}
 
     private final Router router;
     private final TimerWheel timers;
-    private final BackgroundQueue background;
+    private final LoadControl loadControl;
     private final RequestRouter requests;
     private final LoopStorage storage;
     private final Map<Id, ShardBackfill> backfillsById = new HashMap<>();
     private final ArrayDeque<ShardBackfill> queue = new ArrayDeque<>();
     private final List<ShardBackfill> running = new ArrayList<>();
+    private final BackfillPace pace = new BackfillPace();
+    private boolean isPollScheduled;
 
     public Backfills(
-            Router router, TimerWheel timers, BackgroundQueue background, RequestRouter requests, LoopStorage storage) {
+            Router router, TimerWheel timers, LoadControl loadControl, RequestRouter requests, LoopStorage storage) {
         this.router = router;
         this.timers = timers;
-        this.background = background;
+        this.loadControl = loadControl;
         this.requests = requests;
         this.storage = storage;
     }
@@ -49,7 +52,7 @@ public final class Backfills {
             return;
         }
         leader.requireIndex(index);
-        var created = new ShardBackfill(router, background, requests, leader, index);
+        var created = new ShardBackfill(router, pace, requests, leader, index);
         if (created.isCancelled()) {
             leader.sendReply(caller, new Result.Refused(Result.Cause.TABLE_DELETED));
             return;
@@ -74,7 +77,7 @@ public final class Backfills {
             }
             return isDue;
         });
-        timers.repeatUntil(MAX_YIELD_MILLIS, () -> {
+        timers.repeatUntil(CLEANUP_MILLIS, () -> {
             boolean isUnused = backfill.isCancelled() || backfill.getProgress().remainingHashCount() == 0;
             if (isUnused) {
                 backfillsById.remove(id, backfill);
@@ -93,22 +96,27 @@ public final class Backfills {
     private void startPages() {
         // A store that is replaced never completes its scans.
         running.removeIf(ShardBackfill::isCancelled);
-        while (running.size() < MAX_CONCURRENT_PAGES && !queue.isEmpty()) {
+        while (running.size() < MAX_CONCURRENT_PAGES && !queue.isEmpty() && pace.isPageDue(timers.getNowMillis())) {
             ShardBackfill backfill = queue.remove();
             if (backfill.hasWork()) {
                 running.add(backfill);
-                background.submitTask(MAX_YIELD_MILLIS, () -> copyPage(backfill));
+                pace.startPage(timers.getNowMillis(), isLoopDelayed());
+                backfill.copyPage(isComplete -> finishPage(backfill, isComplete));
             }
+        }
+        if (!isPollScheduled && running.size() < MAX_CONCURRENT_PAGES && !queue.isEmpty()) {
+            isPollScheduled = true;
+            timers.scheduleTask(POLL_MILLIS, () -> {
+                isPollScheduled = false;
+                startPages();
+            });
         }
     }
 
-    /** Clients' writes keep half of the free space of the write buffers, for the pauses of a checkpoint. */
-    private void copyPage(ShardBackfill backfill) {
-        if (storage.isCheckpointUrgent()) {
-            finishPage(backfill, false);
-        } else {
-            backfill.copyPage(isComplete -> finishPage(backfill, isComplete));
-        }
+    private boolean isLoopDelayed() {
+        return loadControl.getBackgroundQueue().isYielding()
+                || loadControl.isSaturated()
+                || storage.isCheckpointUrgent();
     }
 
     /** An incomplete page keeps its slot during the backoff, so that refusals slow the whole loop's backfill. */

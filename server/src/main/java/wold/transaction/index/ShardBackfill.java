@@ -16,7 +16,6 @@ import wold.item.IndexSchema;
 import wold.item.IndexStatus;
 import wold.item.KeyLayout;
 import wold.item.Value;
-import wold.load.BackgroundQueue;
 import wold.routing.Router;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
@@ -38,7 +37,7 @@ final class ShardBackfill {
     private record Entry(Operation operation, int rowIndex) {}
 
     private final Router router;
-    private final BackgroundQueue background;
+    private final BackfillPace pace;
     private final RequestRouter requests;
     private final ShardLeader leader;
     private final IndexSchema index;
@@ -48,10 +47,9 @@ final class ShardBackfill {
 
     private @Nullable Value duplicateKey;
 
-    ShardBackfill(
-            Router router, BackgroundQueue background, RequestRouter requests, ShardLeader leader, IndexSchema index) {
+    ShardBackfill(Router router, BackfillPace pace, RequestRouter requests, ShardLeader leader, IndexSchema index) {
         this.router = router;
-        this.background = background;
+        this.pace = pace;
         this.requests = requests;
         this.leader = leader;
         this.index = index;
@@ -139,7 +137,7 @@ final class ShardBackfill {
                             .add(new Entry(new Operation(entry.key(), program), rowIndex));
                 }
             }
-            background.chargeBytes(valueBytes);
+            pace.recordPage(Math.max((double) rows.size() / PAGE_ROWS, (double) valueBytes / PAGE_BYTES));
             pendingCount += entriesByShard.size();
             entriesByShard.forEach((shard, entries) -> {
                 if (index.getDefinition().isUnique()) {
