@@ -18,7 +18,8 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [gateway](gateway.md): Our own HTTP/2 streams, JSON reader and learned request patterns.
 - [page-ends](page-ends.md): A page ends only at its limits, and a busy shard is read last.
 - [access-rights](access-rights.md): Rights are checked by operation, table and compiled program; the map holds a coarse time of last use.
-- [secondary-indexes](secondary-indexes.md): Local entries are further changes of their item's vote; a design for global ones.
+- [secondary-indexes](secondary-indexes.md): Local entries are further changes of their item's vote.
+- [global-indexes](global-indexes.md): The coordinator predicts the entries, and a backfill marks nothing. It missed its target under load.
 - [table-arns-and-tags](table-arns-and-tags.md): A cluster has an account, and tags have a budget in the cluster map.
 - [half-closed-connections](half-closed-connections.md): A connection closes after its last response, not at the end of its input.
 - [item-encoding](item-encoding.md): Items stay encoded, and expressions are compiled to programs.

@@ -26,7 +26,24 @@ Only the chosen options were built. The others were rejected by argument.
 A first profile showed 10.7 µs of the leader's CPU for each purchase in prediction and validation: two digests, eleven lookups of members, and decoding an item to encode it again.
 An entry is now derived in one pass, and a put of an absent item is validated by that absence (f86bb401). This change was not timed alone. `DescribeTable`, which clients poll during a backfill, no longer samples the size of an index that is not active.
 
-BACKFILL
+Tables without an index: in three runs of `experiments/CompareBuilds.java`, 97829a24 took 2.9, 1.8 and 0.9% more than its parent for the leader's part of a commit, which is 0.1 to 0.5 µs. Followers were within 1.2%.
+
+## Backfill under load
+
+The target was missed: 99.89, 94.4 and 77.8% of 50,000 purchases/s were on time. Those runs recorded no cause. The runs below had three nodes of four loops on six cores of a contended host,
+where the same load without a backfill varied from 93 to 117 µs per purchase. They are single runs, so they show kinds of failure and prove no gain.
+
+| build | purchases/s | on time | items/s | observation |
+| --- | --- | --- | --- | --- |
+| Pages in `BackgroundQueue`, paused by an urgent checkpoint | 32,000 | 74.8% | 125,000 | Leaders moved to the second site. The backfill continued during the overload, because 2 MB/s for each loop is about 25,000 small rows/s |
+| `BackfillPace` | 32,000 | 84.1% | 90,000 | The backfill was 5% of the leader's samples, and the compiler 10% |
+| `BackfillPace`, the cluster's first index | 25,000 | 91.2% | 59,000 | Nearly all failures were in the first 4 s, while the backfill was slowest |
+| The same cluster's second index | 25,000 | 98.7% | 77,000 | No failure in the first 14 s |
+| `BackfillPace`, and an index in the warm-up | 25,000 | 92.8 and 99.1% | 59,000 and 66,000 | The host was overloaded. Not kept, because its effect on failovers and on other tables was not measured |
+
+The first guess was that entries bypassed the pacing of checkpoints. They did, and are now refused during a checkpoint's backlog, but no overloaded node logged one.
+`BackfillPace` lowers the minimum rate to 4,096 rows/s for each loop and starts slowly, which cut an idle backfill of 2.1 million items from 315,000 to 184,000 items/s.
+The difference between the first and the second index suggests that the JVM discards the compiled commit path. The warm-up is the next thing to measure, on a quiet machine.
 
 ## Failures that the simulator found
 
@@ -39,7 +56,7 @@ BACKFILL
 ## Checks
 
 - `GlobalIndexModel` has twelve rules, and finds a violation without each. It lacks the waits for marks, merged unique entries, splits and recovery. The simulator covers these; the rebuild after a recovery has not run on real processes.
-- SEEDS
+- About 10,000 seeds with global indexes ran, two thirds of them with splits. The last 4,000 passed. Each of 17 mutations is detected.
 - `wold check --seconds 100` with a random schedule passed: 11,120 commits, 4,262 index reads and 10 backfills.
 - A table was backfilled and split during a continuous backup, and restored to a time. The restored index matched its items.
 - The Java enhanced client 2.59.7 and ElectroDB 3.9.3 created, wrote and queried indexes unchanged.
