@@ -31,7 +31,7 @@ Tables without an index: in three runs of `experiments/CompareBuilds.java`, 9782
 ## Backfill under load
 
 The target was missed: 99.89, 94.4 and 77.8% of 50,000 purchases/s were on time. Those runs recorded no cause. The runs below had three nodes of four loops on six cores of a contended host,
-where the same load without a backfill varied from 93 to 117 µs per purchase. They are single runs, so they show kinds of failure and prove no gain.
+where the same load without a backfill varied from 93 to 117 µs per purchase. A profiler was attached in the first two. They are single runs, so they show kinds of failure and prove no gain.
 
 | build | purchases/s | on time | items/s | observation |
 | --- | --- | --- | --- | --- |
