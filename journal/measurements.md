@@ -5,7 +5,37 @@ that they replaced.
 
 ## `f723195` in turn with older commits and PostgreSQL
 
-[The manual](../docs/operators/benchmarks.md#purchases) has the runs. The guest had EPYC cores of family 25. Its vCPUs waited 159 s for the host in the first round, 11 s in the second and 3 s in the third.
+Commit `f723195`, in turn with release 0.1.0 (`7f39cdd`), the first working version (`d662eea`) and [pipelined PostgreSQL](peers/README.md).
+Each cell lists three runs in order; the host was contended during the first. Misses of 99.9% are bold.
+
+| system | HTTP | offered per second | seconds | within 1 s (%) | p99 (ms) | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| Wold | 2 | 140,000 | 30 | **98.99**, 99.997, 99.997 | 1,010, 206, 191 | 72, 67, 66 |
+| Wold | 2 | 160,000 | 15 | **92.3**, 99.997, 99.998 | over 5,000, 210, 195 | 72, 62, 57 |
+| Wold | 1.1 | 100,000 | 10 | 99.992, 99.999, 99.998 | 227, 170, 167 | 100, 91, 94 |
+| 0.1.0 | 2 | 110,000 | 20 | **98.5**, 99.995, 99.994 | over 5,000, 182, 182 | 76, 68, 69 |
+| 0.1.0 | 1.1 | 85,000 | 10 | **99.86**, **99.60**, 99.994 | 685, 230, 189 | 107, 99, 105 |
+| `d662eea` | 2 | 30,000 | 10 | **69.7**, **60.0**, **98.0** | over 2,400 | 384, 464, 247 |
+| PostgreSQL | | 45,000 | 30 | **0**, **0**, **0** | over 5,000 | |
+
+PostgreSQL was overloaded in all three runs, for a cause that was not isolated, so they give no ratio. Its best run on such a machine,
+**70,000/s at 97 µs**, remains the figure to compare with.
+
+| at 70,000/s | first run | second | third | target |
+| --- | --- | --- | --- | --- |
+| p50 at sites a, b, c (ms) | **46.5, 46.0, 66.0** | 44.6, 44.5, 64.5 | 44.4, 44.4, 64.4 | 45, 45, 65 |
+| p99 (ms) | 115 | 103 | 93 | 130 |
+| p99 of hot transactions, all within 1 s (ms) | **333** | **304** | 282 | 300 |
+| CPU µs | 131 | 127 | 125 | |
+
+```sh
+scripts/benchmark-one-machine.sh data --members 2000000 --rate 70000 --warmup-seconds 18 --seconds 10 --tick-micros 250 \
+  -- --members 2000000 --rate 140000 --warmup-seconds 4 --seconds 30 --threads 10 \
+  -- --members 2000000 --rate 100000 --warmup-seconds 4 --seconds 10 --threads 10 --http 1.1 \
+  -- --members 2000000 --rate 160000 --warmup-seconds 3 --seconds 15 --threads 10
+```
+
+The guest had EPYC cores of family 25. Its vCPUs waited 159 s for the host in the first round, 11 s in the second and 3 s in the third.
 Every audit passed.
 
 | system, rate | hot within 1 s (%) | p50 at site a (ms) | the leader's CPU µs |
@@ -27,7 +57,51 @@ No collection was full, and the longest pause was 57 ms. Resident memory rose by
 The restart took 12.4 s until the node's first log line, 6.1 s more to open its storage and replay the log, and 5.9 s more until it admitted clients. The first part was not explained; the audit's scan
 was loading the same cores. With 7.9 million tokens on a node of 6 GiB, the whole restart of `10b1275` took 5.7 s.
 
+## Operations of `4220ce1`
+
+Commit `4220ce1`: medians of three runs on a contended host. Latencies are those near saturation, and CPU is per request.
+Small items have 100 bytes, with 4 in a batch or page; large items have 16 KB, with 25.
+
+```sh
+scripts/benchmark-one-machine.sh data --variant operations --members 20000 --rate 2000 --seconds 1 --warmup-seconds 0 --threads 12
+```
+
+| operation | small: per second | p50, p99 (ms) | CPU µs | large: per second | p50, p99 (ms) | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `GetItem` | 355,000 | 46, 81 | 24 | 75,600 | 74, 137 | 131 |
+| `BatchGetItem` | 80,600 | 116, 221 | 106 | 1,610 | 107, 155 | 3,461 |
+| `TransactGetItems` | 85,000 | 122, 194 | 104 | 1,980 | 109, 163 | 3,342 |
+| `Query` | 129,000 | 73, 156 | 71 | 2,840 | 104, 187 | 2,660 |
+| `Scan` | 92,300 | 92, 175 | 100 | 1,390 | 85, 112 | 2,697 |
+| `PutItem` | 357,000 | 60, 103 | 27 | 19,400 | 81, 244 | 472 |
+| `UpdateItem` | 340,000 | 62, 110 | 25 | 25,900 | 68, 159 | 339 |
+| `PutItem`, then `DeleteItem` | 202,000 | 63, 132 | 46 | 12,000 | 71, 136 | 741 |
+| `BatchWriteItem` | 111,000 | 73, 142 | 83 | 754 | 67, 105 | 10,563 |
+| `TransactWriteItems` | 156,000 | 86, 167 | 68 | 576 | 61, 122 | 11,888 |
+| `DescribeTransaction` | 286,000 | 45, 72 | 26 | | | |
+| `CancelTransaction` | 259,000 | 51, 99 | 32 | | | |
+
+- A large item costs 105 to 140 µs to read, and 340 to 480 µs to write on three sites, whichever operation carries it.
+- The deletion row counts pairs of requests; its latency is that of the `DeleteItem`.
+- The generator adds clients until requests queue or are refused. Up to 10% of the large transactions and 2% of the other large
+  writes were refused, mostly by the [memory budget](../docs/operators/memory.md#throughput-of-large-items). No other request failed.
+- In four of the 15 measurements of large reads, two of them of `Scan`, the generator stopped adding clients before the nodes used four cores.
+  The third `Scan` run reached 2,830/s.
+- The p50 of `DescribeTable`, `CreateTable` and `DeleteTable` is 62, 126 and 262 ms.
+
 ## Other workloads of `24a63c8`
+
+Commit `24a63c8` on two slower 8-core guests, one run on each: the nodes on six cores, with a fixed `loop_period_micros = 3000` so that the rows are comparable.
+Every run finished over 99.9% within 1 s.
+
+| option | per second | p50, p99 (ms), the worse run | CPU µs |
+| --- | --- | --- | --- |
+| none, before and after the other rows | 36,000 | 71, 174 | 86–107 |
+| `--key-type number` | 36,000 | 65, 161 | 93–97 |
+| `--key-type binary` | 36,000 | 64, 160 | 93–96 |
+| `--variant single-table` | 36,000 | 77, 221 | 105–110 |
+| `--items 25`, 5.5 times the mean | 7,000 | 70, 250 | 445–472 |
+| `--item-bytes 2048` | 13,000 | 64, 167 | 233–240 |
 
 Two 8-core guests ran these rows in order, each on a new cluster: three nodes with 6 GiB, three loops and 60 shards on six cores, a fixed period of 3 ms, and 25 s after a ramp of 40 s.
 There were 1,000,000 members, or 150,000 with 2 KB items. Each cell has both guests, and every audit passed.

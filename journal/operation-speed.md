@@ -19,7 +19,7 @@ A page that does not end in its first shard now reads that shard twice. In a ful
 
 ## Against 388258d
 
-Three alternating runs on 12 cores, with the newer generator for both commits ([command](../docs/operators/benchmarks.md#operations)). The older commit
+Three alternating runs on 12 cores, with the newer generator for both commits ([command](measurements.md#operations-of-4220ce1)). The older commit
 ran only these rows, so it had written less before them. The vCPUs waited 34, 4 and 5 s during its runs of about 70 s, and 84, 50 and 91 s during the newer one's of about 140 s.
 
 | per second | 388258d | 4220ce1 |
