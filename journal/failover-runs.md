@@ -85,3 +85,64 @@ The six machines' steps ran on slightly earlier commits.
   transactions on time and no error at the return.
 - The stock client's faults on six machines ran while their network had over 256 machines, which can delay the first packets on an idle path.
 - **The first halving of a leader's CPU missed in two of four clusters,** and no later one did. That was not profiled, and neither was the stock client's share after a node's isolation on one machine.
+
+## Summary of 0.2.0
+
+Commit 24a63c8, with default settings: two nodes per site, round trips of 40, 60 and 80 ms, 120 shards and 1,000,000 members. Each fault lasted 5 s, at 80% of the
+sustained rate, and the shares count from its third second. The halved CPU ran at 60%, and counts from the fifth. Each cell is the worst of its runs, misses are bold,
+and every audit passed.
+
+### One machine
+
+The nodes share 12 cores of a 32-vCPU AMD EPYC guest. They sustained 130,000/s with the `wold` client and 90,000/s with the `stock` client, in steps of 8 to 10 s.
+There were 0 false suspicions in 494 s. The table omits eleven runs during which another benchmark loaded the same cores. Their worst figures were 1,126 ms until commits
+resumed, 71.8% of the ordinary transactions on time, and 1.2 million errors.
+
+| fault | client | runs | commits resumed (ms) | marks gone (ms) | within 1 s: ordinary | hot | errors at the return |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| target | | 10 | 1,000 | 1,500 | 99.9% | | 0 |
+| kill a node | `wold` | 1 | 691 | 866 | 99.9% | 64% | **75,740** |
+| kill a node | `stock` | 2 | 778 | 748 | 99.98% | 62% | 0 |
+| kill the site | `wold` | 1 | 649 | 789 | 100% | 80% | **125,660** |
+| kill the site | `stock` | 2 | 720 | 765 | 100% | 60% | **11,865** |
+| pause a node | `wold` | 1 | 900 | 927 | **99.84%** | 62% | **23,210** |
+| pause a node | `stock` | 2 | 894 | 911 | 99.97% | 66% | 0 |
+| pause the site | `wold` | 1 | 868 | 866 | 100% | 79% | **21,427** |
+| pause the site | `stock` | 2 | 819 | 869 | 100% | 64% | **120** |
+| isolate a node | `wold` | 1 | 929 | 1,232 | 99.91% | 66% | **7,488** |
+| isolate a node | `stock` | 2 | 934 | 984 | **95.73%** | 64% | **809** |
+| isolate the site | `wold` | 1 | 943 | 992 | 100% | 80% | 0 |
+| isolate the site | `stock` | 2 | 912 | 938 | 100% | 63% | **393** |
+| halve a leader's CPU | `wold` | 3 | | | 100% | 99.7% | 0 |
+| halve a leader's CPU | `stock` | 3 | | | **88.29%** | 77% | **95** |
+
+### Six machines
+
+These are four-core KVM guests on [shared hosts](../docs/operators/scale.md), with TLS. They sustained 70,000 and 42,000/s for 20 s, but their speed varies: 20 minutes later, they refused
+requests at 56,000/s before the first fault. There were 0 false suspicions in 1,336 s.
+
+| fault | client | runs | commits resumed (ms) | marks gone (ms) | within 1 s: ordinary | hot | errors at the return |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| target | | 10 | 1,000 | 1,500 | 99.9% | | 0 |
+| kill a node | `wold` | 3 | **1,200** | 1,295 | **82.03%** | 47% | **316,097** |
+| kill a node | `stock` | 3 | **1,100** | 1,286 | **96.41%** | 36% | **64,582** |
+| kill the site | `wold` | 3 | **1,400** | **1,812** | **82.49%** | 46% | **540,641** |
+| kill the site | `stock` | 3 | **1,200** | 1,225 | 100% | 42% | **88,982** |
+| pause a node | `wold` | 3 | **1,500** | **1,636** | **72.97%** | 40% | **197,002** |
+| pause a node | `stock` | 3 | **1,800** | **1,623** | **58.41%** | 24% | **121,420** |
+| pause the site | `wold` | 3 | **1,300** | **1,587** | **96.94%** | 55% | **180,400** |
+| pause the site | `stock` | 3 | **1,600** | **1,519** | **90.9%** | 38% | **30,816** |
+| isolate a node | `wold` | 3 | **1,600** | **1,564** | **73.44%** | 44% | **75,223** |
+| isolate a node | `stock` | 3 | **1,300** | 1,375 | **79.78%** | 46% | **33,132** |
+| isolate the site | `wold` | 3 | **1,200** | 1,393 | **69.75%** | 45% | **72,951** |
+| isolate the site | `stock` | 3 | **1,500** | 1,399 | **60.34%** | 42% | **57,261** |
+| halve a leader's CPU | `wold` | 3 | | | **95.13%** | 77% | **1,641** |
+| halve a leader's CPU | `stock` | 3 | | | 100% | 91% | **613** |
+
+    scripts/benchmark-failover results --rate 104000 --repeats 3 --cluster-seconds 170 \
+      --server-cores 20-31 --client-cores 14-19 --spare-cores 8-13 --cluster-options "--memory 12288" \
+      -- --members 1000000 --merchants 300000 --threads 6 --client wold
+    scripts/plot-failover results failover.png
+
+The stock client ran at `--rate 72000`. The halved CPU used `--faults throttle-node --slow-seconds 10`, at 78,000 and 54,000/s. At these rates a cluster takes up to 250 MB of disk
+space per second, which `--cluster-seconds` bounds.

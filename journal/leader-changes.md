@@ -71,15 +71,50 @@ The sustained rate of four one-core nodes per site was not measured. The audits 
 In the first row, the replica peers of the restarted node forward all their messages for its site through it as soon as it answers a ping. One of them leads its shards meanwhile, so most transactions need that path.
 The path was read from the code; no message was traced.
 
-Commit a4147a31, which is not on the main line, avoids such a node as a hop. Its one run was worse, at **8.28 s of traffic, so no gain is shown.** Under 0.04 s was late in the first 32 s, which include the start of the node's loops.
+Pongs now decline forwarding while a node starts or stops. The first run of that, on a busy host, was worse, at **8.28 s of traffic.** Under 0.04 s was late in the first 32 s, which include the start of the node's loops.
 From then on, other nodes' loops lagged for 10 s while they used little CPU. The cause of that is not established.
+
+## Runs on an idle machine
+
+Single runs of `scripts/benchmark-events` on 32 cores, in seconds of traffic. **No builds alternated,** so the columns do not isolate a change's gain. The first has the pongs and [one eligibility](slow-leaders.md#one-eligibility-again).
+The second adds the warm-up below and the first version of the reverted queue, with site faults of 20 s; the host withheld 28 CPU seconds from its three `wold` runs with one node. The third is b4f14a33.
+
+| nodes per site, client, rate | event | first | second | third |
+| --- | --- | --- | --- | --- |
+| 4, `wold`, 38,000/s | `kill-leader` | 0.12, of which 87% hot, and no burst at the node's start | | |
+| The same | `busy-cores` | | 0.14 | |
+| 1, `wold`, 16,000/s | `lost-site` | 0.96 | 2.8 | 0.61 |
+| The same | `lossy-site` | | 2.9 | 2.1 |
+| The same | `busy-cores` | 2.0, of which 1.6 from a return | 2.2 | 0.09 |
+| The same | `rolling-restart`, worst 5 s | 99.42%, 11 errors | | 97.2%, 6,135 errors |
+| 1, `stock`, 12,000/s | `kill-leader`; `lost-site` | | 2.3; 2.0, with 46% of the hot ones on time | 0.72 at 10,000/s; not run |
+
+## The warm-up missed a leader's first request
+
+The deoptimization log showed that a new leader's first request discarded the compiled coordinator. No shadow request had a signature's date, and no bucket of a shadow ledger's index had overflowed.
+Shadow requests now have dates, and one round sends 900 tokens to one shard. Those traps are gone from the log; the gain was not measured alone. The HTTP layer's error paths and a full prefetch queue still trap.
+
+## A queue by deadline (reverted)
+
+A successor refuses a write after 300 ms in its queue, although the client may have time left, and gateways resend queued writes after 400 ms. Commits 102f660b and 09bbc566 started a burst's writes by their clients' deadlines,
+let them wait for 65% of the timeout, and suppressed resends while earlier writes still committed. These `lost-site` runs had one node per site on reserved cores of a busy host. The first had an outage of 60 s, and the others of 10 s.
+
+| rate | with that queue | without |
+| --- | --- | --- |
+| 14,000/s | 0.31, of which 0.1 at the onset; 0.61 under a profiler | |
+| 16,000/s | 2.1, while other processes took a quarter of the loop's core | 1.1 |
+| 19,000/s | 3.9, under a profiler | |
+| 15,000/s, alternating, with the wait shortened by the started writes' latency | 2.4 and 0.29 | 1.2 and 1.4 |
+
+The result has two modes. A successor with spare capacity drains the backlog in 1.5 s with almost nothing late. Otherwise writes start at the end of their slack and finish after the timeout, clients resend them,
+and commits fall to a third of the offered rate. The runs at 14,000 and 19,000/s also had a defect that understated the queue's delay. The revert preceded the last pair, so its message overstates the loss:
+**no gain is shown, and no loss either.** It needs alternating runs on an idle machine.
 
 ## Open
 
-- New leaders commit less than the offered rate for 3 s, and lag by over 150 ms in the third. That needs a profile; the resends, collections and checkpoint pacing are candidates.
-- A restarted node answers pings while it replays and compiles, so other sites forward through it again. Its pongs should decline that until it is ready, and while it drains.
-- A shutdown moves leaders and clients to the successor almost together. A pause between the two is untried, as are the standby replica and an ahead-of-time cache with method profiles.
-- A starved node remains a gateway and a forwarding node, and its checkpoint thread gets [almost no time](slow-leaders.md). With four busy processes on its only core, it also
-  slowed the controller that it ran, and shed after 3 s.
-- Saturation, starvation and disks still have separate rules.
+- Hot items at a round trip of 80 ms are the largest remaining cost. A standby replica in the leader site would avoid that for one node, and was not built.
+- A handover of 0.5 s stalls nearly every transaction. The slowest took 0.58 to 0.72 s in the simulator, and over 1 s on a busy host.
+- A rolling restart's leader was saturated for 5 s, almost a minute after the last SIGTERM. No profile was taken.
+- In one `lossy-site` run, the elections ended 1.3 s after both survivors had suspected the leader. Log tails on a cold link are the untested guess.
+- A returning node needs about 35 s for its warm-up on two cores. An ahead-of-time cache with method profiles is untried.
 - `mapStaysWhileLeadingMakesTheMachinesSlow` (T4) draws iterations of 10 to 600 ms, and expects no shedding. `leadersLeaveANodeThatIsFarSlowerThanOtherSlowNodes` requires it at 300 against 15 ms.

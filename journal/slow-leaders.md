@@ -88,7 +88,7 @@ All figures here are single runs. Without a fault, one node per site sustained 1
 An idle machine sustained 18,000/s with the `wold` client, the only rate that gave a result there; the `stock` client reached that rate only after a backlog. Four nodes per site had 99.83% at 56,000/s.
 The rates of 16,000, 12,000 and 38,000/s are therefore estimates of 70%, and the first has no measured upper bound.
 
-At those rates, slow disks and packet loss [meet their targets](../docs/operators/failover.md), with no further change aimed at them. Behind a slow disk, nearly every late purchase is hot, and the median rises from 71 to 122 ms.
+At those rates, slow disks and packet loss [met their targets](../docs/operators/failover.md), with no further change aimed at them. Behind a slow disk, nearly every late purchase is hot, and the median rises from 71 to 122 ms.
 The 44 errors of stock clients beside partition readers were not traced.
 
 **Starvation misses its target.** Four busy processes cost 3.4 and 4.8 s of traffic on the idle machine, where leaders returned during the fault. Those runs recorded no metrics.
@@ -99,10 +99,26 @@ The likely cause is that the controller compares the node's CPU share with its s
 | 14,000/s | 0.69 s | The leaders left after 1.5 s, since that needs 0.4 s of saturation, a heartbeat and a change of the map. Four fifths of the late purchases fell in the first 2 s |
 | 12,000/s | 2.6 s | The leaders left within 2 s. With 0.3 cores, the node then lagged by over 110 ms as a follower and gateway, and refused its own clients until the sixth second |
 
-**A second attempt at one eligibility is not in this release.** A starved leader hands over by itself, and a slow disk moves nothing. In one run at 12,000/s, the leaders left after about 0.8 s and the onset cost 0.18 s.
+**A second attempt at one eligibility** is [in this release](#one-eligibility-again). A starved leader hands over by itself, and a slow disk moves nothing. In one run at 12,000/s, the leaders left after about 0.8 s and the onset cost 0.18 s.
 But 57 leaders returned after 25 s, for a total of 0.55 s. With a stricter rule none returned, in a run whose machine was too busy to give a figure: 86% were on time before the fault, and 12.7 s were late.
 
 A leader site with 20% loss cost 2.8 s at 12,000/s. It was suspected after 0.6 to 0.8 s. The new leader then refused writes for 2 s with a full queue, and a fifth of the hot purchases stayed late.
+
+Those runs, with `wold` at 16,000/s and `stock` at 12,000/s, had 99.989 and 99.913% on time behind syncs of 300 ms, and 99.985 and 99.914% behind 100 ms. Two later runs beside partition readers had no error.
+
+## One eligibility again
+
+[leader-changes.md](leader-changes.md#runs-on-an-idle-machine) has the runs. Each of these rules followed one timeline, and none was measured alone.
+
+| observation | rule |
+| --- | --- |
+| With one node per site, leaders returned after 20 s, which cost 1.6 s of traffic. The code allowed that once the node's weight was lowered | A weight counts only in a site of several nodes |
+| With four nodes, the starved follower waited so rarely that it looked eligible, and leaders returned twice | It stays contended until its cores have idle time |
+| On separate machines, starved nodes of the second site shed to the third during a site's outage. That made 500,000 to 600,000 purchases late, against 260,000 without it | The third site gets leaders only from the controller, after 2.5 s of saturation. Never using it would leave a lasting starvation unrelieved |
+| A starved gateway refused 4,800 of its own clients' requests, with hints beyond their deadlines | It answers 503 while the leaders have capacity |
+
+**Leaders still returned once in the last two runs,** 20 s after they had left. A loop counts as starved for that long, and Raft transfers to one that is only contended. The likely cause is that the map did not list those shards as shed.
+Keeping the loop starved until its cores have idle time is untried.
 
 ## Parallel runs
 
