@@ -83,8 +83,8 @@ The second adds the warm-up below and the first version of the reverted queue, w
 | --- | --- | --- | --- | --- |
 | 4, `wold`, 38,000/s | `kill-leader` | 0.12, of which 87% hot, and no burst at the node's start | | |
 | The same | `busy-cores` | | 0.14 | |
-| 1, `wold`, 16,000/s | `lost-site` | 0.96 | 2.8 | 0.61 |
-| The same | `lossy-site` | | 2.9 | 2.1 |
+| 1, `wold`, 16,000/s | `lost-site` | 0.96 | 2.9 | 0.61 |
+| The same | `lossy-site` | | About 3.2 | 2.1 |
 | The same | `busy-cores` | 2.0, of which 1.6 from a return | 2.2 | 0.09 |
 | The same | `rolling-restart`, worst 5 s | 99.42%, 11 errors | | 97.2%, 6,135 errors |
 | 1, `stock`, 12,000/s | `kill-leader`; `lost-site` | | 2.3; 2.0, with 46% of the hot ones on time | 0.72 at 10,000/s; not run |

@@ -114,7 +114,7 @@ Those runs, with `wold` at 16,000/s and `stock` at 12,000/s, had 99.989 and 99.9
 | --- | --- |
 | With one node per site, leaders returned after 20 s, which cost 1.6 s of traffic. The code allowed that once the node's weight was lowered | A weight counts only in a site of several nodes |
 | With four nodes, the starved follower waited so rarely that it looked eligible, and leaders returned twice | It stays contended until its cores have idle time |
-| On separate machines, starved nodes of the second site shed to the third during a site's outage. That made 500,000 to 600,000 purchases late, against 260,000 without it | The third site gets leaders only from the controller, after 2.5 s of saturation. Never using it would leave a lasting starvation unrelieved |
+| On separate machines, starved nodes of the second site shed to the third during a site's outage. That made 500,000 to 600,000 purchases late, against 260,000 without it, on hosts that withheld varying CPU time | The third site gets leaders only from the controller, after 2.5 s of saturation. Never using it would leave a lasting starvation unrelieved |
 | A starved gateway refused 4,800 of its own clients' requests, with hints beyond their deadlines | It answers 503 while the leaders have capacity |
 
 **Leaders still returned once in the last two runs,** 20 s after they had left. A loop counts as starved for that long, and Raft transfers to one that is only contended. The likely cause is that the map did not list those shards as shed.
