@@ -110,6 +110,17 @@ The result has two modes. A successor with spare capacity drains the backlog in 
 and commits fall to a third of the offered rate. The runs at 14,000 and 19,000/s also had a defect that understated the queue's delay. The revert preceded the last pair, so its message overstates the loss:
 **no gain is shown, and no loss either.** It needs alternating runs on an idle machine.
 
+Later runs alternated on eight-core guests of shared hosts, with `wold` at 12,000/s and `stock` at 9,000/s. [The manual](../docs/operators/failover.md#on-shared-hosts) has those without the queue. They show the same two modes:
+
+| event | `wold`: with; without | `stock`: with; without |
+| --- | --- | --- |
+| `kill-leader` | 0.06, 0.05; 0.07, 0.07 | 0.91, 0.62; 1.2, 1.0 |
+| `busy-cores` | 0.03, 0.08; 0.11, 0.06 | 0.61, 0.06; 1.6, 0.16 |
+| `lost-site` | 28.8, while the host withheld 2.4 cores; 1.2, 0.27 | 3.1; 2.0, 1.9 |
+| `lossy-site` | 0.52; 0.68, 0.70 | 5.7; 2.4, 2.6 |
+| `rolling-restart`, worst 5 s | 99.70%; 99.57% | 97.85%, with 241 errors; 99.25% |
+| `partition-readers` | 99.99%; 100% | 90.3%, with 54 errors; 99.998% |
+
 ## Open
 
 - Hot items at a round trip of 80 ms are the largest remaining cost. A standby replica in the leader site would avoid that for one node, and was not built.
