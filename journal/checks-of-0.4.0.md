@@ -158,6 +158,7 @@ Another model tester reviewed the later changes. Its verdicts are model-labelled
 | `BackupRestoreTest` and `BackupValidityTest` take a second backup before they expect the token wait | Accepted: they follow the documented exception for the cluster's latest snapshot |
 | `SyncOverlapTest` lost its test of a bound on spilled entries | Accepted: that bound was removed, and the remaining one has a test of the same fault |
 | `StreamTest.keepsAllRecordsWhenEveryDiskIsReplaced` | Stricter: it requires stream files |
+| `SplitTest` lost its scenario of a plain write whose item loads during a drain, and its mutation | The scenario never reached a load. No scenario covers that second check of ownership now |
 | `TransactionReaderTest`, `LocalIndexTest`, and the gateway's tests of messages | As strict: they follow changed messages and members |
 
 ## Splits, global indexes and restores to a time
@@ -203,7 +204,7 @@ The checker reported each of 26 corruptions of a valid history by the expected r
 
 ### Histories
 
-Faults are kills, reboots, pauses, slowdowns to a fifth, partitions, packet loss, connection resets, and old and empty disks, up to four at a time. Streams, key rotations and splits ran in every history.
+Faults are kills, reboots, pauses, slowdowns to a fifth, partitions, packet loss, connection resets, and old and empty disks, up to four at a time. Streams and splits ran in every history, and key rotations in all but the last run of each of the two last commits.
 The counts include requests that found their node down. The host was overloaded, so they say nothing about speed.
 
 | commit | cluster | requests | faults | splits | backfills | backups, restores | violations |
@@ -215,9 +216,16 @@ The counts include requests that found their node down. The host was overloaded,
 | 1e7555cf | 6 nodes and 3 gateways | 107,394 | 29 | 9 | 23 | 1, 2 | None |
 | 1e7555cf | 3 nodes, beside 13,000 offered purchases/s, of which 6,400/s committed | 49,538 | 12 | 8 | 9 | 1, 0 | None |
 | 5c7242e2 | 3 nodes, 218 replays after 580 s | 320,304 | 60 | 5 | 46 | 3, 2 | None |
+| 4be64c15, two runs | 3 nodes and the archiver, beside 13,000/s, of which 7,900 and 8,800/s committed | 53,334 | 5 | 8 | 5 | 0, 0 | None; no base completed |
+| 4be64c15 | The same; 6,600/s committed | 17,972 | 6 | 2 | | 0, 1 | None; the restored time followed the load |
+| **7ac02b59**, the release's code | 3 nodes for 620 s, beside 13,000/s, of which 7,400/s committed; 122 replays after 580 s | 169,877 | 29 | 16 | 31 | 0, 0 | None |
+| **7ac02b59** | 3 nodes, no other load, no global index | 30,890 | 8 | 3 | | 1, 2 | None |
 
 **The load.** The loaded cluster has three nodes with one core, one loop and 3 GiB each, and 8 shards. On 37c8cb4d, without faults or recorder, `bench --members 100000 --conflict-mode pipelined --seconds 20`
-sustained 26,000/s after a ramp of lower rates, and failed at 30,000/s. Directly after its start, it failed at 18,000/s. Restarted nodes had no warm-up.
+sustained 26,000/s after a ramp of lower rates, and failed at 30,000/s. Directly after its start, it failed at 18,000/s. No node had a warm-up.
+With the recorder and the faults, that cluster was overloaded: in the long run on 7ac02b59, **54% of the purchases were on time**, and the audit of 6.6 million event rows passed. So half of the sustained rate was offered, and 28% of it committed.
+Two recoveries in that run took 109 and 115 s until all nodes were ready; its timeout was 200 s, and 100 s in the runs before 4be64c15. All of its 11 backups failed: ten because the test changed a table's setting or index
+while the snapshot was being created, and one because its 20 s lease ended.
 
 ### Scenarios
 
@@ -233,7 +241,7 @@ Each passed on real processes, after the fixes above:
 - After splits and a purge, no file of a plaintext node held a deleted or overwritten item or entry.
 - Readers and the archiver resumed after the records of split shards had expired.
 
-**Not covered:** power loss on one machine, wrong clocks, full disks, splits by size or load, adding and removing nodes, backups by several workers, and a rolling upgrade between two releases.
+**Not covered:** wrong clocks, full disks, splits by size or load, adding and removing nodes, backups by several workers, and a rolling upgrade between two releases.
 Clients cannot see that a loser did not wait.
 
 **Delays.** Each new leader restarts a snapshot's lease. So with a fault every 15 s, the snapshot of a killed archiver stayed open for six minutes, and blocked backups, bases and three splits.
@@ -243,4 +251,4 @@ A backup also fails if an index becomes active or is deleted while it creates it
 
 - On a82a6c9, 121 of the 126 reproduction scripts passed. Two failures are new: [the curl program's resend](bugs/l35-resend-without-id.md), and `replication/joint_move_two_empty_disks`, which ended with "a0 and c1 confirmed no write" on an overloaded host. That one is not diagnosed.
 - On separate machines, one run of the 23-minute fault schedule at 150,000/s had **98.96% on time** (target 99.93%), at 164 µs. Its audit passed. With 48 server cores on hosts that withheld much CPU, goodput was **93,000/s**.
-- Power loss of all 12 servers and of single ones lost nothing on 78af29d. It was not repeated after c4223b0.
+- Power loss of all 12 servers and of single ones lost nothing on 78af29d. On 9673eb38, power loss of all servers, of one site and of single ones on separate machines left no violation in this recorder's 126,711 requests.
