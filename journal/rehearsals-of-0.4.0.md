@@ -26,6 +26,18 @@ e4486c6 had **98.96%** on time, against 99.67% for 0.3.0 on other hosts. Its tim
 
 The cut itself cost 0.45 s of traffic, and the kill of a leader that had already shed its shards next to nothing.
 
+## The second run
+
+0e5a1f2 had [99.47%](../docs/operators/scale.md#ordinary-faults), on other hosts. No leader went to the third site during the outage, and no ordinary purchase was late from 8 s after the cut. The kill and the three restarts made under 100 ordinary purchases late.
+
+**Open: shedding to a node that then starves.** A leader shed its 30 shards at second 1,148, and its weight was halved. A node of the second site then had a steal of 2 cores, and a second one followed.
+808,000 ordinary purchases were late in 90 s. The steal continued for two more minutes, but once the shed leaders had returned, only 300 were late. Why they did not return sooner was not traced.
+
+Two smaller clusters and 20 other machines of the same pool ran at the same time, and may have shared its hosts.
+
+In the power losses on that commit, the independent recorder timed out: it polls over 600 stream shards one after another, and allows 200 s after the load. A second pass over the same streams took 320 s, and the
+record then passed. The recorder's last comparison of each index with its table did not run; 27 earlier ones did.
+
 ## 0.3.0 and 0.4.0 on the same machines
 
 4, 4 and 2 four-core servers at 75,000/s, with 3 or 6 million accounts, on 004179f. Every audit passed.
