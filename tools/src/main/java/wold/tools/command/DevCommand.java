@@ -15,6 +15,8 @@ import wold.tools.cluster.DevelopmentCluster;
         name = "dev",
         description = "Run a cluster for tests in one process, with fixed credentials and temporary data.")
 public final class DevCommand implements Callable<Integer> {
+    private static final int MAX_DELETION_ATTEMPTS = 100;
+
     @Option(
             names = "--port",
             paramLabel = "PORT",
@@ -27,7 +29,10 @@ public final class DevCommand implements Callable<Integer> {
         var directory = new ClusterDirectory(Files.createTempDirectory("wold-dev"));
         var exitStatus = new AtomicInteger(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            IoUtil.delete(directory.getPath().toFile(), true);
+            // The running nodes can create a file in a directory that is being emptied.
+            for (int attempt = 0; attempt < MAX_DELETION_ATTEMPTS && Files.exists(directory.getPath()); attempt++) {
+                IoUtil.delete(directory.getPath().toFile(), true);
+            }
             // The nodes' own hooks would wait for a node to take over their leaders.
             Runtime.getRuntime().halt(exitStatus.get());
         }));

@@ -51,19 +51,6 @@ class StatusPageTest {
                 StatusPage page = new StatusPage(cluster.getClusterFilePath(), 0)) {
             createConflicts(client);
             cluster.killNode("c0");
-            page.takeSample();
-
-            assertThat(renderInBrowser(page.getUrl()))
-                    .contains("9 of 9 shards", "Site a", "unreachable: connection refused", "counters")
-                    .contains("id = &lt;img src=x&gt;")
-                    .containsPattern("<path class=\"second\" d=\"M\\d")
-                    .doesNotContain("<img");
-            assertThat(fetchUrl(URI.create(page.getUrl())
-                                    .resolve("/status.json")
-                                    .toString())
-                            .statusCode())
-                    .isEqualTo(404);
-
             // Either remaining node can lead.
             List<String> endpoints = Stream.of("a0", "b0")
                     .map(name -> cluster.getClusterFile().getNode(name).endpoint())
@@ -78,6 +65,19 @@ class StatusPageTest {
                                     && countLeaders(fetchMetrics(endpoints)) == 9))
                     .as("both nodes are ready, and lead 9 shards")
                     .isTrue();
+            page.takeSample();
+
+            assertThat(renderInBrowser(page.getUrl()))
+                    .contains("9 of 9 shards", "Site a", "unreachable: connection refused", "counters")
+                    .contains("id = &lt;img src=x&gt;")
+                    .containsPattern("<path class=\"second\" d=\"M\\d")
+                    .doesNotContain("<img");
+            assertThat(fetchUrl(URI.create(page.getUrl())
+                                    .resolve("/status.json")
+                                    .toString())
+                            .statusCode())
+                    .isEqualTo(404);
+
             assertThat(fetchMetrics(endpoints))
                     .containsPattern("wold_transactions_total\\{outcome=\"committed\"} [1-9]")
                     .contains("process_cpu_seconds_total", "wold_request_duration_seconds_bucket")
