@@ -250,7 +250,7 @@ A backup also fails if an index becomes active or is deleted while it creates it
 ## Open findings
 
 - On c7d92968, 121 of the 126 reproduction scripts passed. `known_l6_replayed_plain_write`, `upgrade_after_rollback` and `known_l2_old_copy_and_empty_disk` fail as explained above.
-  `known_x1_admin_reads_items` opens a page of the manual that has moved, so it checked nothing. `created_directories_not_synced` found that the access log's directory is created without a sync of its parent; that is not fixed.
+  `known_x1_admin_reads_items` opens a page of the manual that has moved, and passes with the new path. `created_directories_not_synced` found that the access log's directory is created without a sync of its parent; that is not fixed.
 - `joint_move_two_empty_disks` killed b0 before any move, because it waits for two log entries and an idle shard now logs one a second. It passes with a trigger that first waits for the moves.
 - [The curl program's resend](bugs/l35-resend-without-id.md) applied twice on a82a6c9, and passed in this run.
 - `BusyRangeReadTest`'s scan out of a growing partition passed with plain writes on bd9d6324, and fails from 0e5a1f21 on. It was not diagnosed, and is marked as an expected failure with its limits unchanged.
