@@ -6,9 +6,11 @@
 
 **Cause.** The map recorded that a gateway had refused the call, but not with which error, so each attempt computed its own.
 
-**Fix.** From cluster version 5, `RecordCall` has a code of the error's type. An attempt with another error gets status 500, or the metadata leader's own refusal if that was the first outcome. The first version also gave status 500 for ever after such a refusal, and after one from before `finalize`; seeds 32004808 and 32012050 found that. A tester of the fix then got `ResourceInUseException` for a refused change of a stream, so `ALREADY_EXISTS`, whose error depends on the table's state, now gives status 500 after the table's deletion. **Open:** while the table exists, the error of a refused change of a stream follows that stream's current state; `repeatsTheRefusalOfAStreamThatWasBeingEnabled` is expected to fail.
+**Fix.** From cluster version 5, `RecordCall` has a code of the error's type. An attempt with another error gets status 500, or the metadata leader's own refusal if that was the first outcome. The first version also gave status 500 for ever after such a refusal, and after one from before `finalize`; seeds 32004808 and 32012050 found that.
 
-**Test.** `ChangeReplayTest.givesNoOtherRefusalToAnotherAttemptOfARefusedCall`, and its two tests `repeats...`.
-The first fails without the error's code.
+Two testers of the fix then got other errors for a refused change of a stream, because the gateway derived the error from the recorded status and the current state. A change of a table that was being created had the same fault. From version 5, the leader's status alone determines the error: `IN_TRANSITION` and `STREAM_UNCHANGED` replace the ambiguous uses of `ALREADY_EXISTS` and `NOT_FOUND`. A change of a stream that was refused before `finalize` gets status 500 after it.
+
+**Test.** `ChangeReplayTest.givesNoOtherRefusalToAnotherAttemptOfARefusedCall`, and its tests `repeats...`.
+The first fails without the error's code, and those of the stream and of the table's creation without the two statuses.
 
 **Cost.** None.

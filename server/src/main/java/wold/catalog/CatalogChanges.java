@@ -53,7 +53,7 @@ public record CatalogChanges(
     public Outcome updateTable(ClusterMap map, String name, UUID tableId, TableUpdate update) {
         TableDefinition table = findTable(map, name, tableId);
         if (table == null || !table.isActive()) {
-            return new Outcome(map, MapStatus.NOT_FOUND);
+            return refuseInactiveTable(map, table);
         }
         TableDefinition changed = update.applyTo(table);
         if (update instanceof TableUpdate.IndexChange change) {
@@ -67,7 +67,11 @@ public record CatalogChanges(
         }
         if (update instanceof TableUpdate.StreamChange(StreamView view, var _)) {
             if (!StreamChanges.canChangeStream(map, table.id(), view != null)) {
-                return new Outcome(map, MapStatus.ALREADY_EXISTS);
+                return new Outcome(
+                        map,
+                        map.versions().isVersion5Active()
+                                ? map.streams().getRefusalStatus(table.id())
+                                : MapStatus.ALREADY_EXISTS);
             }
             return view == null
                     ? Outcome.accept(StreamChanges.markDisabling(map.withTable(changed), table))
@@ -79,6 +83,12 @@ public record CatalogChanges(
                         || changed.options().sumTagBytes() > table.options().sumTagBytes()
                 ? Outcome.acceptIfSmallerThan(MAX_MAP_BYTES, map, map.withTable(changed))
                 : Outcome.accept(map.withTable(changed));
+    }
+
+    private static Outcome refuseInactiveTable(ClusterMap map, @Nullable TableDefinition table) {
+        return new Outcome(
+                map,
+                table != null && map.versions().isVersion5Active() ? MapStatus.IN_TRANSITION : MapStatus.NOT_FOUND);
     }
 
     public ClusterMap completeTransition(ClusterMap map, String name, UUID tableId, State state) {
@@ -152,7 +162,7 @@ public record CatalogChanges(
     public Outcome markDeleting(ClusterMap map, String name, UUID tableId) {
         TableDefinition table = findTable(map, name, tableId);
         if (table == null || table.state() == State.REPLACING) {
-            return new Outcome(map, MapStatus.NOT_FOUND);
+            return refuseInactiveTable(map, table);
         }
         if (table.isActive()
                 && !TableDefinition.isStagingName(name)

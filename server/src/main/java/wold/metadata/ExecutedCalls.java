@@ -19,7 +19,7 @@ import wold.item.TableDefinition;
 public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests) {
     static final ExecutedCalls NONE = new ExecutedCalls(List.of(), List.of());
 
-    /** For the calls that were refused with ALREADY_EXISTS, and again for all others. It limits their encoding to 36 KB. */
+    /** For the calls that were refused with a conflict, and again for all others. It limits their encoding to 36 KB. */
     private static final int MAX_ENTRY_COUNT = 512;
 
     /** Exceeds the age at which a leader refuses a write as stale. */
@@ -84,7 +84,7 @@ public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests)
                                 0)))
                 .toList();
         Set<Long> conflictIds = newRequests.stream()
-                .filter(request -> request.status() == MapStatus.ALREADY_EXISTS)
+                .filter(request -> request.status().isConflict())
                 .map(ExecutedRequest::id)
                 .collect(Collectors.toSet());
         List<Entry> newEntries = new ArrayList<>();

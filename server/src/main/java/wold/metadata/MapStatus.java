@@ -20,5 +20,14 @@ public enum MapStatus {
     /** The metadata group did not answer; a change may or may not apply. */
     UNAVAILABLE,
     /** The change was not sent, because too many others are unanswered. No message has this status. */
-    THROTTLED
+    THROTTLED,
+    /** The table or its stream is between two states. Before cluster version 5: NOT_FOUND and ALREADY_EXISTS. */
+    IN_TRANSITION,
+    /** The stream already has the requested state. Before cluster version 5: ALREADY_EXISTS. */
+    STREAM_UNCHANGED;
+
+    /** Clients that create their tables and streams at each start get many of these. */
+    boolean isConflict() {
+        return this == ALREADY_EXISTS || this == IN_TRANSITION || this == STREAM_UNCHANGED;
+    }
 }

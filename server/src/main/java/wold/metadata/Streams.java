@@ -41,6 +41,13 @@ public record Streams(
                 .findFirst();
     }
 
+    /** Returns why the table's stream cannot be enabled or disabled, given that it cannot. */
+    public MapStatus getRefusalStatus(int tableId) {
+        return findLatestStream(tableId).filter(StreamDefinition::isChanging).isPresent()
+                ? MapStatus.IN_TRANSITION
+                : MapStatus.STREAM_UNCHANGED;
+    }
+
     /** Adds {@code stream}, or replaces the one with its id. */
     public Streams withStream(StreamDefinition stream) {
         return new Streams(

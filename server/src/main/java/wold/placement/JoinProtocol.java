@@ -55,7 +55,8 @@ final class JoinProtocol {
             switch (status) {
                 case OK -> context.sendMessage(member.id(), context.cache().getEncodedMap(List.of()));
                 case UNAUTHORIZED, REPEATED, UNAVAILABLE, THROTTLED -> {}
-                case ALREADY_EXISTS, NOT_FOUND, PROTECTED, LIMIT_EXCEEDED -> refuseJoin(member);
+                case ALREADY_EXISTS, NOT_FOUND, PROTECTED, LIMIT_EXCEEDED, IN_TRANSITION, STREAM_UNCHANGED ->
+                    refuseJoin(member);
             }
         });
     }

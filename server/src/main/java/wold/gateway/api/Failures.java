@@ -127,6 +127,10 @@ public final class Failures {
     public static Response describeStatus(MapStatus status, String subject, String protection) {
         return switch (status) {
             case ALREADY_EXISTS -> ApiError.RESOURCE_IN_USE.toResponse(subject + " already exists");
+            case IN_TRANSITION ->
+                ApiError.RESOURCE_IN_USE.toResponse(subject + " or its stream was changing its status");
+            case STREAM_UNCHANGED ->
+                ApiError.VALIDATION.toResponse(subject + " already had the requested value of StreamEnabled");
             case NOT_FOUND ->
                 ApiError.RESOURCE_NOT_FOUND.toResponse("Requested resource not found: " + subject + " not found");
             case PROTECTED -> ApiError.VALIDATION.toResponse(subject + " cannot be deleted: " + protection);

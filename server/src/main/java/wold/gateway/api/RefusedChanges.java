@@ -25,7 +25,7 @@ public final class RefusedChanges {
             if (failure == null || ApiError.findType(failure) == error) {
                 sendRefusal.run();
             } else {
-                // The error for ALREADY_EXISTS depended on the state of the table at the first attempt.
+                // In cluster version 4, the error for ALREADY_EXISTS depended on the state of the stream.
                 call.sendResponse(status == MapStatus.ALREADY_EXISTS ? Failures.REPEATED_CALL : failure);
             }
         });

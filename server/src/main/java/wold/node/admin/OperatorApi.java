@@ -221,7 +221,7 @@ public final class OperatorApi {
                             case PROTECTED ->
                                 ApiError.VALIDATION.toResponse(
                                         "The node's site has no other active node to take its replicas; add one first");
-                            case UNAVAILABLE, ALREADY_EXISTS, LIMIT_EXCEEDED ->
+                            case UNAVAILABLE, ALREADY_EXISTS, LIMIT_EXCEEDED, IN_TRANSITION, STREAM_UNCHANGED ->
                                 ApiError.UNAVAILABLE.toResponse("The metadata group answered " + status);
                         }));
     }

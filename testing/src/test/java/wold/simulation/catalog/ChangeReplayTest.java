@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.ShardRanges;
 import wold.simulation.Scenario;
@@ -84,13 +83,10 @@ class ChangeReplayTest {
         assertThat(sendAttemptForError("stream", "UpdateTable", disabling)).isEqualTo("ValidationException");
         sendCall("DeleteTable", TABLE);
 
-        assertThat(sendAttemptForError("stream", "UpdateTable", disabling)).isEqualTo(UNKNOWN);
+        assertThat(sendAttemptForError("stream", "UpdateTable", disabling)).isEqualTo("ValidationException");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The error of a refused change of a stream follows the stream's current state",
-            withExceptions = AssertionError.class)
     void repeatsTheRefusalOfAStreamThatWasBeingEnabled() {
         startCluster(5);
         String enabling =
@@ -102,7 +98,38 @@ class ChangeReplayTest {
         String firstError = sendAttemptForError("second", "UpdateTable", enabling);
         scenario.scheduler.runFor(5 * SECOND);
 
-        assertThat(sendAttemptForError("second", "UpdateTable", enabling)).isIn(firstError, UNKNOWN);
+        assertThat(firstError).isEqualTo("ResourceInUseException");
+        assertThat(sendAttemptForError("second", "UpdateTable", enabling)).isEqualTo(firstError);
+    }
+
+    @Test
+    void repeatsTheRefusalOfATableThatWasBeingCreated() {
+        startCluster(5);
+        String definition = SimulatedApi.formatDefinition("orders")
+                .replaceFirst("\\{", "{'StreamSpecification':{'StreamEnabled':true,'StreamViewType':'KEYS_ONLY'},");
+        var _ = new SimulatedApi(scenario.cluster).startRequest("CreateTable", definition, 0);
+        JsonNode table;
+        do {
+            table = api.sendRequest("DescribeTable", TABLE).path("Table");
+        } while (table.isMissingNode());
+        String update = "{'TableName':'orders','TableId':'%s','DeletionProtectionEnabled':true}"
+                .formatted(table.get("TableId").asString());
+        assertThat(sendAttemptForError("early", "UpdateTable", update)).isEqualTo("ResourceInUseException");
+        sendCall("UpdateTable", update);
+
+        assertThat(sendAttemptForError("early", "UpdateTable", update)).isEqualTo("ResourceInUseException");
+    }
+
+    @Test
+    void givesNoOtherErrorToAStreamChangeThatWasRefusedBeforeTheFinalization() {
+        startCluster(4);
+        String disabling = "{'TableName':'orders','StreamSpecification':{'StreamEnabled':false}}";
+        sendCall("CreateTable", SimulatedApi.formatDefinition("orders"));
+        assertThat(sendAttemptForError("stream", "UpdateTable", disabling)).isEqualTo("ValidationException");
+        UpgradeDriver.finalizeUpgrade(scenario.cluster);
+        scenario.scheduler.runFor(10 * SECOND);
+
+        assertThat(sendAttemptForError("stream", "UpdateTable", disabling)).isEqualTo(UNKNOWN);
     }
 
     @Test

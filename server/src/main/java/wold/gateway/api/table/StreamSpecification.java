@@ -2,17 +2,14 @@ package wold.gateway.api.table;
 
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-import wold.gateway.api.ApiError;
 import wold.gateway.api.Call;
 import wold.gateway.api.parameter.Parameters;
 import wold.gateway.api.stream.StreamNames;
-import wold.gateway.http.Response;
 import wold.gateway.json.JsonReader;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
-import wold.metadata.TableUpdate;
 
 /** The member StreamSpecification. Without a {@code view}, the stream is disabled. */
 record StreamSpecification(@Nullable StreamView view, boolean hasUnusedView) {
@@ -64,21 +61,6 @@ record StreamSpecification(@Nullable StreamView view, boolean hasUnusedView) {
                     .writeStringProperty("StreamViewType", stream.view().name())
                     .writeEndObject();
         }
-    }
-
-    /** Explains why the state of the table's stream does not allow {@code change}. */
-    static Response describeRefusal(Call call, TableDefinition table, TableUpdate.StreamChange change) {
-        return call.getContext()
-                .catalog()
-                .getStreams()
-                .findLatestStream(table.id())
-                .filter(StreamDefinition::isChanging)
-                .map(stream -> ApiError.RESOURCE_IN_USE.toResponse(
-                        "The stream of table " + table.name() + " is " + stream.state()))
-                .orElseGet(() -> ApiError.VALIDATION.toResponse((change.view() == null
-                                ? "Table has no stream to disable"
-                                : "Table already has an enabled stream")
-                        + ": TableName: " + table.name()));
     }
 
     /** A stream's ARN has its table's name, which the publication of a staging table changes. */

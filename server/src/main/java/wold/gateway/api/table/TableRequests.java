@@ -286,12 +286,33 @@ public final class TableRequests {
                 call,
                 target,
                 table -> call.getCatalog().updateTable(table, update, onUpdated, status -> {
-                    if (status == MapStatus.ALREADY_EXISTS && update instanceof TableUpdate.StreamChange change) {
-                        call.sendResponse(StreamSpecification.describeRefusal(call, table, change));
+                    if (status != MapStatus.OK && update instanceof TableUpdate.StreamChange change) {
+                        respondWithStreamFailure(call, status, table, change);
                     } else if (status != MapStatus.OK) {
                         respondWithFailure(call, status, target.name());
                     }
                 }));
+    }
+
+    private static void respondWithStreamFailure(
+            Call call, MapStatus status, TableDefinition table, TableUpdate.StreamChange change) {
+        Catalog catalog = call.getContext().catalog();
+        if (status == MapStatus.ALREADY_EXISTS) {
+            // Cluster version 4 has one status for two errors, so the error of an attempt from that time is unknown.
+            respondWithStreamFailure(
+                    call,
+                    catalog.isVersion5Active()
+                            ? MapStatus.REPEATED
+                            : catalog.getStreams().getRefusalStatus(table.id()),
+                    table,
+                    change);
+        } else if (status == MapStatus.STREAM_UNCHANGED) {
+            call.sendResponse(ApiError.VALIDATION.toResponse(
+                    (change.view() == null ? "Table has no stream to disable" : "Table already has an enabled stream")
+                            + ": TableName: " + table.name()));
+        } else {
+            respondWithFailure(call, status, table.name());
+        }
     }
 
     private static void passCachedTable(Call call, String name, Consumer<TableDefinition> onFound) {
@@ -303,9 +324,13 @@ public final class TableRequests {
         }
     }
 
+    /** From cluster version 5, the error's type depends only on {@code status}, which every attempt of a call shares. */
     static void respondWithFailure(Call call, MapStatus status, String name) {
-        TableDefinition table = call.getContext().catalog().getTable(name);
-        if (status == MapStatus.NOT_FOUND && table != null && !table.isActive()) {
+        Catalog catalog = call.getContext().catalog();
+        TableDefinition table = catalog.getTable(name);
+        boolean mayBeInTransition =
+                status == MapStatus.IN_TRANSITION || (status == MapStatus.NOT_FOUND && !catalog.isVersion5Active());
+        if (mayBeInTransition && table != null && !table.isActive()) {
             call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse(Tables.describeInactiveTable(table)));
             return;
         }
