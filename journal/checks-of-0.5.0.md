@@ -79,9 +79,6 @@ No tester has tried f2ca3d4e and 025cc463.
 
 ## Leads
 
-- A restore's record of its completion exceeds the size of an item at about 1,600 long table names, so that restore would publish its tables and then fail.
-- Listing an archive's windows needs a reachable cluster.
-- `backup` fails if the parent of its output is writable but not readable, because it syncs that directory.
 - `WallTimes` overrides a correct clock that differs by 1 s from the sites' median, although a probe may be 2 s late.
 - `wold_access_log_dropped_lines_total` omits the count that a start inherits after a kill.
 - A `Prepare` that is delayed while its receiver loses and regains the shard may [cause a false conflict](bugs/l25-false-conflicts.md#no-conflict-without-proof).

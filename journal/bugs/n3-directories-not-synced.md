@@ -1,6 +1,6 @@
 # N3: new directories and renamed files were not synced
 
-**Found by** a model tester with `strace` (`created_directories_not_synced`), and a review of the assumptions about Linux.
+**Found by** a model tester with `strace` (`leads/created_directories_not_synced`), and a review of the assumptions about Linux.
 
 **Symptom.** A power loss could lose the access log's directory, or return the `cluster.toml` from before a rollback.
 

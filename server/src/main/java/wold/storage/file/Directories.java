@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -17,6 +18,11 @@ public final class Directories {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent, attributes);
+            // A repeated call would not sync the parent of a directory that a failed call has left.
+            if (!Files.isReadable(parent)) {
+                throw new AccessDeniedException(
+                        parent.toString(), null, "needs read and write permission, to sync a new directory in it");
+            }
             Files.createDirectories(directory, attributes);
             syncDirectory(parent);
         }

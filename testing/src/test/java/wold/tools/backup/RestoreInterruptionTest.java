@@ -1,6 +1,7 @@
 package wold.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,6 +12,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -312,6 +316,100 @@ class RestoreInterruptionTest extends BackupTestBase {
         String stagingName = findStagingName("paused");
         assertThat(laterRuns.get()).contains(stagingName);
         assertThat(runImport(export, "--replace --stage-only").requireSuccess()).contains(stagingName);
+    }
+
+    @Test
+    void completesNoRestoreWhoseStateWasCreatedSinceItsStart() throws IOException {
+        Path export = writeExport("overlapping", createItems(1));
+        var laterRun = new FutureTask<>(() -> runThroughProxy(
+                export, KEYS, (operation, _) -> InterceptingProxy.refuseIf(operation.equals("PutItem"))));
+
+        assertThat(runWithFirstCallDelayed(export, "--replace", "DescribeTable", laterRun)
+                        .requireFailure())
+                .contains("since this command started");
+
+        assertThat(runImport(export, "--replace").requireSuccess()).contains("An earlier run has published");
+        assertThat(listTables())
+                .filteredOn(name -> name.startsWith("overlapping"))
+                .containsExactly("overlapping");
+    }
+
+    @Test
+    void ignoresADelayedPublicationRecordOfAnEarlierRestore() throws Exception {
+        Path export = writeExport("delayed", createItems(1));
+        var laterRuns = new FutureTask<>(() -> {
+            runImport(export, "").requireSuccess();
+            return runImport(export, "--replace --stage-only").requireSuccess();
+        });
+        var _ = runWithFirstCallDelayed(export, "", "\"publication/", laterRuns);
+        laterRuns.get();
+        client.callCluster("PutItem", Map.of("TableName", "delayed", "Item", LAST_KEY));
+
+        runImport(export, "--replace").requireSuccess();
+
+        assertThat(scanTable("delayed")).hasSize(1);
+    }
+
+    /** {@code trigger} is an operation's name, or a part of a transaction's body. */
+    private Run runWithFirstCallDelayed(Path export, String options, String trigger, FutureTask<?> duringDelay)
+            throws IOException {
+        return runThroughProxy(export, KEYS + " " + options, (operation, body) -> {
+            if (operation.equals(trigger) || (operation.equals("TransactWriteItems") && body.contains(trigger))) {
+                synchronized (duringDelay) {
+                    duringDelay.run();
+                }
+            }
+            return Optional.empty();
+        });
+    }
+
+    /** Only the first and the last target have a state table. */
+    @Test
+    void recordsTheCompletionOfMoreNamesThanOneItemHolds() {
+        List<String> names = IntStream.range(1_000, 3_001)
+                .mapToObj(index -> "n".repeat(251) + index)
+                .toList();
+        var retrying = new ClusterClient(client);
+        List<String> stateNames =
+                List.of(RestoreTables.getStateName(names.getFirst()), RestoreTables.getStateName(names.getLast()));
+        stateNames.forEach(name -> new StateTable(retrying, name).createTable());
+        InitialTables tables = InitialTables.fetchTables(retrying);
+        Runnable failingPrint = () -> {
+            throw new CancellationException();
+        };
+
+        assertThatThrownBy(() -> RestoreCompletion.completeRestore(
+                        retrying, tables, names, failingPrint, new PrintWriter(Writer.nullWriter())))
+                .isInstanceOf(CancellationException.class);
+
+        assertThatThrownBy(
+                        () -> RestoreCompletion.discardCompletedStates(retrying, tables, Set.of(names.getLast()), true))
+                .hasMessageContaining("has completed");
+        assertThat(listTables()).doesNotContainAnyElementsOf(stateNames);
+    }
+
+    /** The proxy answers as a node does before cluster version 5. */
+    @Test
+    void restoresATableWithIdempotencyRequiredBeforeTheFinalization() throws IOException {
+        importTable("guarded", createItems(1));
+        Path backup = directory.resolve("backup");
+        runBackup(backup, "--table guarded").requireSuccess();
+        var retrying = new ClusterClient(client);
+
+        Run run = runThroughProxy(backup, "--table guarded:unguarded --skip-token-wait", (operation, body) -> {
+            if (!operation.equals("CreateTable") || body.contains("IdempotencyRequired")) {
+                return InterceptingProxy.refuseIf(body.contains("IdempotencyRequired"));
+            }
+            var request = (ObjectNode) JsonFiles.MAPPER.readTree(body);
+            return Optional.of(
+                    retrying.sendRequest(operation, request.put("IdempotencyRequired", false), retrying.getNodes()));
+        });
+
+        assertThat(run.requireSuccess()).contains("table unguarded lacks IdempotencyRequired");
+        assertThat(scanTable("unguarded")).hasSize(1);
+        assertThat(runRestore(backup, "--table guarded:guarded_copy --skip-token-wait")
+                        .requireSuccess())
+                .doesNotContain("IdempotencyRequired");
     }
 
     /** The proxy refuses the entry {@code key}, which precedes or follows the result line. */

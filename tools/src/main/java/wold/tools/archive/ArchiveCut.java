@@ -1,6 +1,7 @@
 package wold.tools.archive;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -92,11 +93,15 @@ public final class ArchiveCut {
     }
 
     /** Throws with the restorable times if {@code directory} is an archive. */
-    public static void requireNoArchive(Path directory) throws IOException {
+    public static void requireNoArchive(Path directory) {
         var archive = new ArchiveDirectory(directory);
-        if (archive.hasManifest()) {
-            throw new CommandException(directory + " is an archive, so pass --to-time; it covers "
-                    + Coverage.readCoverage(archive).describeWindows());
+        try {
+            if (archive.hasManifest()) {
+                throw new CommandException(directory + " is an archive, so pass --to-time; it covers "
+                        + Coverage.readCoverage(archive).describeWindows());
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read the archive " + directory, exception);
         }
     }
 

@@ -91,6 +91,11 @@ final class Restore {
             return;
         }
         if (isPublished(targets)) {
+            for (Target target : targets) {
+                if (target.state().wasCreatedSince(initialTables)) {
+                    throw createConcurrentRunError(target);
+                }
+            }
             finishRestore(targets, "An earlier run has published the tables. ");
             return;
         }
@@ -106,9 +111,7 @@ final class Restore {
                     throw target.state().createExistsError(target.name());
                 }
                 if (!initialTables.containsTable(live) || target.state().wasDeletedSince(initialTables)) {
-                    throw new CommandException(
-                            "table %s was created or restored since this command started, and is unchanged; another run may have completed this restore"
-                                    .formatted(live.name()));
+                    throw createConcurrentRunError(target);
                 }
                 if (live.deletionProtected() && !options.stagesOnly) {
                     throw new CommandException(
@@ -162,6 +165,7 @@ final class Restore {
         }
         long generation = verifyItemCounts(targets, throttle);
         targets.forEach(this::reportOmittedIndexes);
+        targets.forEach(this::reportOmittedIdempotency);
         publishTables(targets);
         if (cluster.fetchHighestGeneration() > generation) {
             deleteStates(targets);
@@ -170,6 +174,22 @@ final class Restore {
                             .formatted(formatNames(targets)));
         }
         finishRestore(targets, "Loaded " + rate + ". ");
+    }
+
+    private static CommandException createConcurrentRunError(Target target) {
+        return new CommandException(
+                "table %s was created or restored since this command started, and is unchanged; another run may have completed this restore"
+                        .formatted(target.name()));
+    }
+
+    private void reportOmittedIdempotency(Target target) {
+        if (target.export().schema().requiresIdempotency()
+                && !target.state().getStagingTable().requiresIdempotency()) {
+            log.printf(
+                            "The restored table %s lacks IdempotencyRequired, which needs cluster version 5. After `wold cluster finalize`, enable it with `wold table require-idempotency`.%n",
+                            target.name())
+                    .flush();
+        }
     }
 
     private void reportOmittedIndexes(Target target) {
@@ -230,8 +250,8 @@ final class Restore {
         String publicationId = computePublicationId(targets, getCreationTime);
         for (Target target : targets) {
             // It shows the publication after another target has been deleted or replaced.
-            target.state().recordPublication(computePublicationId(List.of(target), getCreationTime));
-            target.state().recordPublication(publicationId);
+            target.state().recordPublication(computePublicationId(List.of(target), getCreationTime), ownTables);
+            target.state().recordPublication(publicationId, ownTables);
         }
         // All targets come from one backup or export.
         int epoch = fetchVerifiedEpoch(targets.getFirst().export());
@@ -262,9 +282,9 @@ final class Restore {
     }
 
     /** Returns whether an earlier run published all targets, and was interrupted before it had deleted their states. */
-    private static boolean isPublished(List<Target> targets) {
+    private boolean isPublished(List<Target> targets) {
         String publicationId = fetchPublicationId(targets);
-        return targets.stream().anyMatch(target -> target.state().hasPublication(publicationId));
+        return targets.stream().anyMatch(target -> target.state().hasPublication(publicationId, ownTables));
     }
 
     private static String fetchPublicationId(List<Target> targets) {
@@ -303,12 +323,13 @@ final class Restore {
         RestoreCompletion.deleteOwnStates(cluster, ownTables, listNames(targets));
     }
 
+    /** Sorted, so that the same state table records the completion for any order of the {@code --table} options. */
     private static List<String> listNames(List<Target> targets) {
-        return targets.stream().map(Target::name).toList();
+        return targets.stream().map(Target::name).sorted().toList();
     }
 
     private static String formatNames(List<Target> targets) {
-        return String.join(", ", listNames(targets));
+        return targets.stream().map(Target::name).collect(Collectors.joining(", "));
     }
 
     private List<Target> selectTargets(Map<String, TableExport> exportByName) {

@@ -143,10 +143,12 @@ public final class RestoreCommand implements Runnable {
         cipher = keyOptions.createCipher();
         Instant time = toTime == null ? null : parseTime(toTime);
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+        if (toTime == null) {
+            ArchiveCut.requireNoArchive(inputDirectory);
+        }
         try (var client = new AdminClient(cluster.readFile())) {
             var restore = new Restore(this, new ClusterClient(client), commandLine.getOut(), commandLine.getErr());
             if (toTime == null) {
-                ArchiveCut.requireNoArchive(inputDirectory);
                 restore.runRestore(TableExport.readExports(inputDirectory, keys, cipher));
             } else {
                 restoreCut(

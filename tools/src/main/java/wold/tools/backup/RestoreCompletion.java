@@ -5,7 +5,10 @@ import java.io.PrintWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import wold.tools.cluster.CommandException;
 
 /**
@@ -14,12 +17,15 @@ import wold.tools.cluster.CommandException;
  */
 final class RestoreCompletion {
     /**
-     * Its value is the names of all targets, separated by spaces. Both keys end with the id of their table, because a delayed write can
-     * reach the state table of a later restore.
+     * These entries have the names of all targets, separated by spaces. Entry 0 is written last. All keys have the id of their table,
+     * because a delayed write can reach the state table of a later restore.
      */
     private static final String COMPLETION_KEY_PREFIX = "completion/";
 
     private static final String REPORT_KEY_PREFIX = "report/";
+
+    /** Names of 255 characters stay below the size limit of an item. */
+    private static final int MAX_NAMES_PER_ENTRY = 1_000;
 
     private RestoreCompletion() {}
 
@@ -35,12 +41,30 @@ final class RestoreCompletion {
             PrintWriter log) {
         var firstTable = new StateTable(cluster, RestoreTables.getStateName(targetNames.getFirst()));
         String tableId = ownTables.getTableId(firstTable.name());
-        firstTable.putValueIfTableExists(COMPLETION_KEY_PREFIX + tableId, String.join(" ", targetNames));
+        List<List<String>> batches = targetNames.stream()
+                .gather(Gatherers.windowFixed(MAX_NAMES_PER_ENTRY))
+                .toList();
+        for (int index = batches.size() - 1; index >= 0; index--) {
+            firstTable.putValueIfTableExists(formatCompletionKey(tableId, index), String.join(" ", batches.get(index)));
+        }
         printResult.run();
         runCleanup(log, () -> {
             firstTable.putValueIfTableExists(REPORT_KEY_PREFIX + tableId, "printed");
             deleteOwnStates(cluster, ownTables, targetNames);
         });
+    }
+
+    private static String formatCompletionKey(String tableId, int entryIndex) {
+        return COMPLETION_KEY_PREFIX + tableId + "/" + entryIndex;
+    }
+
+    /** Returns no name unless {@code stateTable} records a completion. */
+    private static List<String> fetchCompletedNames(StateTable stateTable, String tableId) {
+        return Stream.iterate(0, index -> index + 1)
+                .map(index -> stateTable.findStateValue(formatCompletionKey(tableId, index)))
+                .takeWhile(Optional::isPresent)
+                .flatMap(value -> Stream.of(value.orElseThrow().split(" ", -1)))
+                .toList();
     }
 
     private static void runCleanup(PrintWriter log, Runnable cleanup) {
@@ -78,10 +102,7 @@ final class RestoreCompletion {
         for (String name : tables.tableIdByName().keySet()) {
             var stateTable = new StateTable(cluster, name);
             List<String> targetNames = RestoreTables.hasStateSuffix(name)
-                    ? stateTable
-                            .findStateValue(COMPLETION_KEY_PREFIX + tables.getTableId(name))
-                            .map(value -> List.of(value.split(" ", -1)))
-                            .orElse(List.of())
+                    ? fetchCompletedNames(stateTable, tables.getTableId(name))
                     : List.of();
             if (targetNames.stream().anyMatch(target -> selectedNames.isEmpty() || selectedNames.contains(target))
                     && (mayReplace || !targetNames.stream().allMatch(tables::containsName))) {

@@ -21,6 +21,9 @@ final class RestoreState {
     private static final String STAGING_KEY_PREFIX = "staging/";
     private static final String PUBLICATION_KEY_PREFIX = "publication/";
 
+    /** Release 0.4.0 wrote it instead of the state table's id. */
+    private static final String LEGACY_PUBLICATION_VALUE = "requested";
+
     private final ClusterClient cluster;
     private final TableExport export;
     private final String targetName;
@@ -135,12 +138,25 @@ final class RestoreState {
         stateTable.insertValue(getFileKey(fileIndex), "loaded");
     }
 
-    boolean hasPublication(String publicationId) {
-        return stateTable.getValue(PUBLICATION_KEY_PREFIX + publicationId).isPresent();
+    /** Ignores an entry that was written for another state table than that of {@code ownTables}. */
+    boolean hasPublication(String publicationId, InitialTables ownTables) {
+        return stateTable
+                .getValue(PUBLICATION_KEY_PREFIX + publicationId)
+                .filter(value ->
+                        value.equals(ownTables.getTableId(stateTable.name())) || value.equals(LEGACY_PUBLICATION_VALUE))
+                .isPresent();
     }
 
-    void recordPublication(String publicationId) {
-        stateTable.insertValue(PUBLICATION_KEY_PREFIX + publicationId, "requested");
+    /** The value is the table's id, because a delayed write can reach the state table of a later restore. */
+    void recordPublication(String publicationId, InitialTables ownTables) {
+        stateTable.insertValue(PUBLICATION_KEY_PREFIX + publicationId, ownTables.getTableId(stateTable.name()));
+    }
+
+    /** Returns whether another run has created the state table since the start of this one. */
+    boolean wasCreatedSince(InitialTables initialTables) {
+        return TableSchema.fetchSchema(cluster, stateTable.name())
+                .filter(table -> !initialTables.containsTable(table))
+                .isPresent();
     }
 
     CommandException createExistsError(String tableName) {

@@ -145,6 +145,10 @@ public record TableSchema(
                         .toList();
     }
 
+    boolean requiresIdempotency() {
+        return options != null && options.containsKey(IDEMPOTENCY_REQUIRED);
+    }
+
     TableSchema withoutEncryptionSetting() {
         return copyWithoutOption(ENCRYPTION_OPTION, timeToLiveAttribute);
     }
@@ -197,6 +201,8 @@ public record TableSchema(
         if (options != null) {
             options.forEach(request::putIfAbsent);
             request.remove(INDEX_CREATIONS);
+            // It is the default from cluster version 5 on, and is refused before.
+            request.remove(IDEMPOTENCY_REQUIRED);
             // These include the keys of the indexes.
             request.compute(
                     "AttributeDefinitions",
@@ -205,7 +211,7 @@ public record TableSchema(
         cluster.callUnlessError("CreateTable", request, "ResourceInUseException");
         // A table of a backup keeps its behavior. CreateTable cannot say so, because release 0.4.0 rejects the member.
         if (!creationTime.isEmpty()
-                && (options == null || !options.containsKey(IDEMPOTENCY_REQUIRED))
+                && !requiresIdempotency()
                 && cluster.callOperation("DescribeTable", Map.of("TableName", targetName))
                         .path("Table")
                         .has(IDEMPOTENCY_REQUIRED)) {

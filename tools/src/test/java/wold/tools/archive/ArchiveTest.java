@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.TableDefinition;
 import wold.metadata.TableEvents;
+import wold.tools.Main;
 import wold.tools.SyncRecorder;
 import wold.tools.backup.DataFile;
 import wold.tools.backup.JsonFiles;
@@ -106,6 +109,19 @@ class ArchiveTest {
         assertThat(coverage.findOldestRequiredPeriod(Duration.ofMinutes(3))).contains(second);
         assertThat(coverage.findOldestRequiredPeriod(Duration.ofSeconds(181))).contains(first);
         assertThat(coverage.findOldestRequiredPeriod(Duration.ofSeconds(286))).isEmpty();
+    }
+
+    @Test
+    void listsItsWindowsWithoutACluster() throws IOException {
+        createPeriod("a", 0, 5, 100);
+        createCut(Instant.ofEpochSecond(5));
+        var output = new StringWriter();
+
+        Main.createCommandLine()
+                .setErr(new PrintWriter(output, true))
+                .execute("restore", "--cluster=" + directory.resolve("absent.json"), "--input=" + directory);
+
+        assertThat(output.toString()).contains("1970-01-01T00:00:05", "1970-01-01T00:01:40");
     }
 
     @Test

@@ -1,0 +1,16 @@
+# After two overlapping restores, the next `--replace` restored nothing
+
+**Found by** a review, which suspected the first sequence. The second appeared while reading for its cause. A proxy before real nodes showed both.
+
+**Symptom.** A later `restore --replace` printed `Restored` with status 0, and replaced no table. Either of these preceded it:
+
+1. One run was still reading its input when another published the tables and was interrupted. The first printed `Restored`, but recorded the completion without a table id, and kept the states.
+2. One run was paused before it recorded its publication. Another completed that restore, and a third staged a new one. The delayed record then reached the new state table.
+
+**Cause.** The record of a publication did not say to which state table it belonged.
+
+**Fix.** Its value is that table's id, and a run accepts only the id from its own listing, or the constant that 0.4.0 wrote. A run also completes no publication of which a state table is newer than that listing. It fails without a change, and its repetition completes the restore.
+
+**Test.** `RestoreInterruptionTest.completesNoRestoreWhoseStateWasCreatedSinceItsStart` and `ignoresADelayedPublicationRecordOfAnEarlierRestore` failed before.
+
+**Cost.** None.
