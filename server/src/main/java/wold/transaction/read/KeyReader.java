@@ -37,7 +37,8 @@ final class KeyReader {
                         context.requests(),
                         keys,
                         caller,
-                        context.createReservation(leader, caller, keys))
+                        context.createReservation(leader, caller, keys),
+                        leader.isVersion5Active())
                 .startRound();
     }
 

@@ -54,6 +54,9 @@ final class MultiShardKeyRead {
     /** The last known length of each item, or 0. */
     private final int[] itemBytes;
 
+    /** False before cluster version 5: a leader of 0.4.0 has no second pass for cached sizes. */
+    private final boolean validatesSizes;
+
     private final long mapVersion;
     private final long lastRoundMillis;
     private final long deadlineMillis;
@@ -71,7 +74,9 @@ final class MultiShardKeyRead {
             RequestRouter requests,
             Request.Keys selection,
             Caller caller,
-            ReadReservation reservation) {
+            ReadReservation reservation,
+            boolean validatesSizes) {
+        this.validatesSizes = validatesSizes;
         this.loop = loop;
         this.router = router;
         this.timers = timers;
@@ -176,14 +181,14 @@ final class MultiShardKeyRead {
 
     /**
      * A mark can end with either version, and a deposed leader's items may have shrunk. So only the smaller versions count, and
-     * only if each leader confirms its term. Items are loaded only if the cached sizes prove nothing.
+     * only if the second pass shows that they existed together. Items are loaded only if the cached sizes prove nothing.
      */
     private void refuseIfTooLarge(List<ReadRound.Part> largeParts, int allowance) {
         List<ReadRound.Part> parts = largeParts.stream()
                 .map(part -> new ReadRound.Part(part.shard, part.selection, allowance))
                 .toList();
-        parts.forEach(part -> part.collectedLast = true);
-        var round = new ReadRound(loop, requests, mapVersion, false);
+        parts.forEach(part -> part.collectedLast = !validatesSizes);
+        var round = new ReadRound(loop, requests, mapVersion, roundCount > ROUNDS_WITH_REPORTS);
         round.collectParts(parts, refusal -> {
             if (refusal != null) {
                 reservation.finishRead(refusal);

@@ -3,6 +3,7 @@ package wold.transaction.read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import wold.item.Items;
 import wold.load.AdmissionPolicy;
 import wold.load.Refusal;
@@ -133,20 +134,33 @@ public final class ShardReader {
         switch (collect.selection()) {
             case Request.Keys keys
             when needsOnlyKnownSizes(leader, keys.keys(), collect.allowedBytes()) ->
-                sender.sendMessage(
-                        caller.nodeId(),
-                        caller.loopIndex(),
-                        new Message.Collected(
-                                caller.requestId(),
-                                new Result.Sizes(keys.keys().stream()
-                                        .map(key -> collect.allowedBytes() == Request.Collect.KNOWN_MIN_SIZES
-                                                ? getKnownMinBytes(leader, key)
-                                                : items.getKnownBytes(leader, key))
-                                        .toList()),
-                                evaluatedAt[0]));
+                collectKnownSizes(leader, caller, collect, keys.keys());
             case Request.Keys keys -> keyReader.collectKeys(read, keys.keys(), returnedMarks);
             case Request.Range range -> rangeReader.collectRange(read, range, collect.omitsReports());
         }
+    }
+
+    /** A lower bound has a second pass, which only the keys with a size can fail. */
+    private void collectKnownSizes(ShardLeader leader, Caller caller, Request.Collect collect, List<byte[]> keys) {
+        boolean isLowerBound = collect.allowedBytes() <= Request.Collect.KNOWN_MIN_SIZES;
+        ToIntFunction<byte[]> getSize =
+                key -> isLowerBound ? getKnownMinBytes(leader, key) : items.getKnownBytes(leader, key);
+        Position position = leader.getTailPosition();
+        if (isLowerBound) {
+            var sizedKeys = new Request.Keys(
+                    keys.stream().filter(key -> getSize.applyAsInt(key) > 0).toList(), false);
+            context.getCollectedReads(leader)
+                    .addRead(new CollectedRead(
+                            new Request.Collect(
+                                    collect.readId(), sizedKeys, collect.omitsReports(), collect.allowedBytes()),
+                            position,
+                            List.of(),
+                            null,
+                            caller.deadlineMillis()));
+        }
+        var sizes = new Result.Sizes(keys.stream().map(getSize::applyAsInt).toList());
+        sender.sendMessage(
+                caller.nodeId(), caller.loopIndex(), new Message.Collected(caller.requestId(), sizes, position));
     }
 
     private boolean needsOnlyKnownSizes(ShardLeader leader, List<byte[]> keys, int allowedBytes) {

@@ -6,10 +6,13 @@ import static wold.simulation.Scenario.selectSite;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -248,6 +251,56 @@ class LargeItemTest {
             assertThat(result.items().subList(12, 21)).doesNotContainNull();
         });
         resumeReplication.run();
+    }
+
+    /** The items always have 3.6 MB. Transactions move them to each shard just before a delayed first pass arrives there. */
+    @Test
+    void refusesNoReadForSizesOfDifferentMoments() {
+        List<Integer> ids = listIds(9 * SHARD_COUNT, SHARD_COUNT).reversed();
+        Map<Integer, List<Integer>> idsByShard =
+                ids.stream().collect(Collectors.groupingBy(id -> scenario.cluster.ranges.getShardOfKey(encodeKey(id))));
+        commitTransaction(idsByShard.get(Scenario.REMOTE_SHARD).stream()
+                .map(this::createPut)
+                .toList());
+        scenario.simulation.waitUntilQuiescent();
+        long startNanos = scenario.scheduler.getNanos();
+        long stepNanos = 200 * Scheduler.MILLISECOND;
+        SimulatedMachine reader = scenario.getLeader(Scenario.REMOTE_SHARD);
+        // The rounds ask for the items, their cached sizes, and their loaded sizes.
+        Map<Integer, Queue<Integer>> arrivalSteps = Map.of(
+                Scenario.COORDINATOR_SHARD, new ArrayDeque<>(List.of(1, 2, 3)),
+                Scenario.NEIGHBOR_SHARD, new ArrayDeque<>(List.of(2)));
+        scenario.cluster.network.addFilter((sender, _, type, shard) -> {
+            Integer step = sender.equals(reader) && type == Scenario.CALL
+                    ? arrivalSteps.get(shard).poll()
+                    : null;
+            return step == null
+                    ? SimulatedNetwork.MessageFilter.PASS
+                    : Math.max(0, startNanos + step * stepNanos - scenario.scheduler.getNanos());
+        });
+        List<Integer> shards = List.of(
+                Scenario.REMOTE_SHARD, Scenario.COORDINATOR_SHARD, Scenario.NEIGHBOR_SHARD, Scenario.COORDINATOR_SHARD);
+        List<Result> moveResults = new ArrayList<>();
+        for (int step = 0; step < 3; step++) {
+            List<Operation> move = new ArrayList<>();
+            idsByShard.get(shards.get(step + 1)).forEach(id -> move.add(createPut(id)));
+            idsByShard
+                    .get(shards.get(step))
+                    .forEach(id -> move.add(compileAction(WriteAction.createDelete(Items.encode(Map.of("id", id))))));
+            Digest token = createToken();
+            scenario.cluster.connectClient(
+                    step * stepNanos + 20 * Scheduler.MILLISECOND,
+                    scenario.getLeader(Scenario.COORDINATOR_SHARD)::equals,
+                    loop -> loop.getDatabase().writeTransaction(token, token, move, moveResults::add));
+        }
+
+        assertThat(readItems(ids, false))
+                .isInstanceOfSatisfying(
+                        Result.Items.class,
+                        result -> assertThat(result.items())
+                                .filteredOn(Objects::nonNull)
+                                .hasSize(9));
+        assertThat(moveResults).hasSize(3).hasOnlyElementsOfType(Result.Committed.class);
     }
 
     @Test
