@@ -79,7 +79,6 @@ No tester has tried f2ca3d4e and 025cc463.
 
 ## Leads
 
-- `WallTimes` overrides a correct clock that differs by 1 s from the sites' median, although a probe may be 2 s late.
 - `wold_access_log_dropped_lines_total` omits the count that a start inherits after a kill.
 - A `Prepare` that is delayed while its receiver loses and regains the shard may [cause a false conflict](bugs/l25-false-conflicts.md#no-conflict-without-proof).
 - A deposed leader's prediction of index entries may [count toward a transaction's 4 MB](bugs/rejected-write-declines-transaction.md).

@@ -25,7 +25,7 @@ final class FailureDetector implements PeerStatus {
     private static final int PING = 0;
     private static final int PONG = 1;
 
-    /** A probe's delay, as in a paused node's socket, lowers its wall reading, so a probe with a longer delay replaces no reading. */
+    /** A probe's delay, as in a paused node's socket, makes its wall reading imprecise, so a probe with a longer delay replaces no reading. */
     private static final long MAX_PROBE_DELAY_MILLIS = 2_000;
 
     /** An advance of cluster time, by a peer, from which this node's monotonic clock counts as having stood still. */
@@ -170,9 +170,15 @@ final class FailureDetector implements PeerStatus {
         }
         long sentMillis = clusterClock.mergeTime(body);
         long arrivalNanos = context.clock().getNanos();
-        var reading = new WallReading(senderId, arrivalNanos, body.readLong() - arrivalNanos / 1_000_000);
-        if (clusterClock.getMillis() - sentMillis <= MAX_PROBE_DELAY_MILLIS
-                || !wallReadingByNodeId.containsKey(senderId)) {
+        long delayMillis = clusterClock.getMillis() - sentMillis;
+        long sentWallMillis = body.readLong();
+        // delayMillis is an upper bound, since it includes any lag of the sender's cluster time.
+        long wallMillis = Math.clamp(
+                context.clock().getWallMillis(),
+                sentWallMillis,
+                sentWallMillis + Math.clamp(delayMillis, 0, MAX_PROBE_DELAY_MILLIS));
+        var reading = new WallReading(senderId, arrivalNanos, wallMillis - arrivalNanos / 1_000_000);
+        if (delayMillis <= MAX_PROBE_DELAY_MILLIS || !wallReadingByNodeId.containsKey(senderId)) {
             wallReadingByNodeId.put(senderId, new StoredReading(reading, clusterClock.getOffsetMillis()));
         }
         long pingIncarnation = body.readLong();

@@ -112,10 +112,24 @@ class FailureDetectorTest {
         pair.advanceMillis(18_000);
         pair.first.paused = false;
         pair.advanceMillis(100);
-        // Both nodes' wall clocks equal the monotonic clock, so the offset is the link's delay.
+        // Both nodes' wall clocks equal the monotonic clock.
         assertThat(pair.first.transport.getPeerStatus().getWallReadings())
                 .map(PeerStatus.WallReading::offsetMillis)
-                .containsExactly(-20L);
+                .containsExactly(0L);
+    }
+
+    @Test
+    void addsTheDelayOfAProbeToItsWallReading() {
+        pair.first.paused = true;
+        pair.advanceMillis(200);
+        pair.second.paused = true;
+        pair.advanceMillis(1_500);
+        pair.first.paused = false;
+        pair.advanceMillis(100);
+
+        assertThat(pair.first.transport.getPeerStatus().getWallReadings())
+                .map(PeerStatus.WallReading::offsetMillis)
+                .containsExactly(0L);
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.api.Api;
 import wold.gateway.api.ArnScope;
@@ -143,6 +144,18 @@ class OperationFenceTest {
                 .allSatisfy((operation, errorType) -> assertThat(errorType)
                         .as(operation)
                         .isIn("UnrecognizedClientException", "ServiceUnavailable", "InternalServerError"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X2: status reports must work without a majority, so they use the cached keys",
+            withExceptions = AssertionError.class)
+    void refusesAStatusReportToARevokedKeyAtAnIsolatedNode() {
+        AccessKey key = createKey("'Rights':['all']");
+        enterState(NodeState.ISOLATED);
+        admin.sendSuccessfulRequest("DeleteAccessKey", "{'AccessKeyId':'" + KEY_ID + "'}");
+
+        assertThat(sendRequests(key, List.of("DescribeCluster"))).doesNotContainValue("");
     }
 
     @ParameterizedTest

@@ -247,6 +247,23 @@ class DelayedResendTest {
         assertWriteCounts(3);
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "N11: clocks that are corrected are identical to clocks that step back, which must not lower the floor",
+            withExceptions = AssertionError.class)
+    void acceptsCurrentDatesAfterAllClocksWereAhead() {
+        shiftAllClocks(86_400);
+        sendFirstWrites(86_400);
+        sendWrites(1_320, 86_400 + 1_320);
+        shiftAllClocks(-86_400);
+        prepareWrites(1_400, 1_400);
+        api.invocationId = "later";
+
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("UpdateItem", UPDATE.formatted("plain"))))
+                .isEmpty();
+    }
+
     private void assertAppliedOnceAtLaggingNode(int site, boolean isClientAhead) {
         assertAppliedOnceAtLaggingNode(site, isClientAhead, _ -> {});
     }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
@@ -184,6 +185,17 @@ class RestoredTableResendTest {
         restoreBackup(backup);
         assertThat(sendWrite("UpdateItem", "call")).isIn("", UNKNOWN);
         assertThat(readWriteCount("accounts")).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N18: without a snapshot's epoch, the ledger cannot tell which writes a restore has kept",
+            withExceptions = AssertionError.class)
+    void confirmsAWriteThatARestoreToATimeHasKept() {
+        sendWrite("TransactWriteItems", "kept");
+        restoreBackup(new Backup(0, createBackup().tableId(), 1));
+
+        assertThat(sendWrite("TransactWriteItems", "kept")).isEmpty();
     }
 
     @Test
