@@ -6,8 +6,9 @@
 
 **Cause.** An archive has the settings only at its checkpoints, and the command took an adjacent one's unless it had a time to live.
 
-**Fix.** If the table events show that neither checkpoint has the settings of that time, the command refuses it for that table. An exact answer needs each version of the settings in the map. [A later fix](restore-guesses-tables-without-events.md) covers archives without events.
+**Fix.** The map keeps the definition that each update has superseded, without duplicate keys, and the next checkpoint stores those. A time between two updates takes the definition that the later one superseded.
+The first fix only refused such a time. That refusal remains once the map has evicted the definition, beyond 64 KiB: the map is written whole at each change, and an archiver can pause for a day, so no size suffices for every case. [Another fix](restore-guesses-tables-without-events.md) covers archives without events.
 
-**Test.** `ArchiveTest.refusesATimeBetweenTwoUpdates`; as an expected failure, its schedule had given the wrong settings. `restoresTheSettingsBetweenTwoUpdates` demands the exact ones, and is still expected to fail.
+**Test.** `ArchiveTest.restoresTheSettingsBetweenTwoUpdates` and `PreviousDefinitionsTest` fail without the fix. `ArchiveModelTest` accepts no refusal.
 
-**Cost.** Such a table needs `--allow-inexact-tables` for a time between two of its changes, unless a checkpoint lies between them. While the archiver runs, that is about 1.5 s.
+**Cost.** Up to 64 KiB more in the map, before compression, once a continuous backup has run. It needs cluster version 5.

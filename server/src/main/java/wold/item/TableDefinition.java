@@ -88,6 +88,14 @@ public record TableDefinition(
         return TableDefinitionBuilder.builder(this).indexes(newIndexes).build();
     }
 
+    public TableDefinition withoutDuplicateKeys() {
+        return withIndexes(indexes.stream()
+                .map(index -> index.status().duplicateKey() == null
+                        ? index
+                        : index.withStatus(index.id(), index.status().withoutDuplicateKey()))
+                .toList());
+    }
+
     /** Returns the partition key, and the sort key if there is one. */
     public List<KeyAttribute> listKeys() {
         return sortKey == null ? List.of(partitionKey) : List.of(partitionKey, sortKey);

@@ -15,11 +15,15 @@ import wold.item.TableDefinition;
  *
  * @param count the number of all events, the evicted ones included
  * @param events oldest first; their timestamps never decrease
+ * @param previousDefinitions the definitions that the latest updates have superseded, oldest first
  */
-public record TableEvents(long count, List<Event> events) {
-    public static final TableEvents NONE = new TableEvents(0, List.of());
+public record TableEvents(long count, List<Event> events, List<PreviousDefinition> previousDefinitions) {
+    public static final TableEvents NONE = new TableEvents(0, List.of(), List.of());
 
     static final int MAX_EVENT_COUNT = 1_024;
+
+    /** Limits the encoded {@code previousDefinitions}, because every change of the map writes them. */
+    static final int MAX_DEFINITION_BYTES = 64 << 10;
 
     /** What happened to a table. */
     public enum Kind {
@@ -33,6 +37,13 @@ public record TableEvents(long count, List<Event> events) {
 
     /** {@code timestamp} is a reading of the clock of commit timestamps, and {@code wallMillis} of the same node's wall clock, as {@link wold.time.WallTimes} corrects it. */
     public record Event(long timestamp, long wallMillis, int tableId, Kind kind) {}
+
+    /** {@code table} is the definition until the event that {@code eventIndex} other events precede. */
+    public record PreviousDefinition(long eventIndex, TableDefinition table) {
+        private void writeTo(ByteWriter writer) {
+            ClusterMapCodec.writeTable(writer.writeVarint(eventIndex), table);
+        }
+    }
 
     /** Returns {@code changed} with an event for each table in which it differs from {@code previous}. */
     public static ClusterMap recordEvents(
@@ -48,6 +59,8 @@ public record TableEvents(long count, List<Event> events) {
         Map<Integer, TableDefinition> oldTables = indexTablesById(previous);
         Map<Integer, TableDefinition> newTables = indexTablesById(changed);
         List<Event> events = new ArrayList<>(recorded.events);
+        List<PreviousDefinition> definitions = new ArrayList<>(recorded.previousDefinitions);
+        long evictedCount = recorded.count - recorded.events.size();
         oldTables.keySet().stream()
                 .filter(id -> !newTables.containsKey(id))
                 .forEach(id -> events.add(new Event(timestamp, wallMillis, id, Kind.REMOVED)));
@@ -56,12 +69,30 @@ public record TableEvents(long count, List<Event> events) {
             if (old == null) {
                 events.add(new Event(timestamp, wallMillis, id, Kind.ADDED));
             } else if (old.history().settingsVersion() != table.history().settingsVersion()) {
+                // A duplicate key is a part of an item, which must not outlast its index.
+                definitions.add(new PreviousDefinition(evictedCount + events.size(), old.withoutDuplicateKeys()));
                 events.add(new Event(timestamp, wallMillis, id, Kind.UPDATED));
             }
         });
+        long count = evictedCount + events.size();
         return changed.withTableEvents(new TableEvents(
-                recorded.count + events.size() - recorded.events.size(),
-                List.copyOf(events.subList(Math.max(0, events.size() - MAX_EVENT_COUNT), events.size()))));
+                count,
+                List.copyOf(events.subList(Math.max(0, events.size() - MAX_EVENT_COUNT), events.size())),
+                selectLatestDefinitions(definitions, count - MAX_EVENT_COUNT)));
+    }
+
+    private static List<PreviousDefinition> selectLatestDefinitions(
+            List<PreviousDefinition> definitions, long minEventIndex) {
+        var writer = new ByteWriter(0);
+        int startIndex = definitions.size();
+        while (startIndex > 0 && definitions.get(startIndex - 1).eventIndex >= minEventIndex) {
+            definitions.get(startIndex - 1).writeTo(writer);
+            if (writer.getLength() > MAX_DEFINITION_BYTES) {
+                break;
+            }
+            startIndex--;
+        }
+        return List.copyOf(definitions.subList(startIndex, definitions.size()));
     }
 
     /** Returns the events after the first {@code knownCount}, unless they are evicted. */
@@ -91,6 +122,7 @@ public record TableEvents(long count, List<Event> events) {
                         .writeVarint(event.wallMillis())
                         .writeVarint(event.tableId())
                         .writeByte(event.kind().ordinal()));
+        ClusterMapCodec.writeList(writer, previousDefinitions, (target, definition) -> definition.writeTo(target));
     }
 
     static TableEvents readFrom(ByteReader reader) {
@@ -102,6 +134,9 @@ public record TableEvents(long count, List<Event> events) {
                                 source.readVarlong(),
                                 source.readVarlong(),
                                 source.readVarint(),
-                                source.readEnum(Kind.values()))));
+                                source.readEnum(Kind.values()))),
+                ClusterMapCodec.readList(
+                        reader,
+                        source -> new PreviousDefinition(source.readVarlong(), ClusterMapCodec.readTable(source))));
     }
 }

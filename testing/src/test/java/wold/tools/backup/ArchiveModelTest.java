@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import wold.tools.archive.ArchiveCut;
 import wold.tools.cluster.AdminClient;
-import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 
 /** Compares backups, and an archive at the time of each step, with a model, under seeded changes of tables, wrong clocks and kills. */
@@ -58,19 +56,13 @@ class ArchiveModelTest extends BackupTestBase {
     private final Map<String, List<TableState>> deletedTables = new HashMap<>();
     private final Map<Instant, Map<String, TableState>> tablesByTime = new TreeMap<>();
 
-    /** For each table that was added or updated after the last awaited checkpoint, the recorded times since then. */
-    private final Map<String, List<Instant>> timesByChangedTable = new HashMap<>();
-
-    /** The times between such a change and an update. No checkpoint may have their settings; every other time must be restored. */
-    private final Set<Instant> refusableTimes = new TreeSet<>();
-
     private final AtomicLong clockOffsetMillis = new AtomicLong();
     private ArchiverProcess archiver;
     private Path clusterFile;
     private int stepCount;
 
     @Test
-    void restoresTheStateOfEachTimeOrRefusesIt() throws Exception {
+    void restoresTheStateOfEachTime() throws Exception {
         TABLE_NAMES.forEach(this::createModelTable);
         try (var proxy = new InterceptingProxy(client, directory, this::shiftClocks)) {
             clusterFile = proxy.clusterFile;
@@ -86,7 +78,6 @@ class ArchiveModelTest extends BackupTestBase {
                     JsonNode description = client.callCluster("DescribeArchive", Map.of());
                     Instant time = Instant.ofEpochMilli(computeWallMillis(description));
                     tablesByTime.put(time, Map.copyOf(tables));
-                    timesByChangedTable.values().forEach(times -> times.add(time));
                     Thread.sleep(IDLE_MILLIS);
                 }
             }
@@ -97,28 +88,12 @@ class ArchiveModelTest extends BackupTestBase {
             archiver.close();
         }
         assertThat(readCut(null)).as("seed=%d, latest", SEED).isEqualTo(tables);
-        assertThat(refusableTimes).as("seed=%d", SEED).hasSizeLessThan(tablesByTime.size() / 2);
-        tablesByTime.forEach((time, expectedTables) -> {
-            if (refusableTimes.contains(time)) {
-                checkInexactCut(time, expectedTables);
-            }
-            try {
-                assertThat(readCut(time)).as("seed=%d, time=%s", SEED, time).isEqualTo(expectedTables);
-            } catch (CommandException refusal) {
-                assertThat(refusableTimes)
-                        .as("seed=%d: %s", SEED, refusal.getMessage())
-                        .contains(time);
-                assertThat(refusal).hasMessageContainingAll("the settings of table", "--allow-inexact-tables");
-            }
-        });
+        tablesByTime.forEach((time, expectedTables) ->
+                assertThat(readCut(time)).as("seed=%d, time=%s", SEED, time).isEqualTo(expectedTables));
     }
 
     private void runStep(Step step, String name) throws Exception {
         stepCount++;
-        if (EnumSet.of(Step.RECREATE, Step.UNDELETE, Step.REPLACE, Step.TOGGLE_SETTING)
-                .contains(step)) {
-            timesByChangedTable.putIfAbsent(name, new ArrayList<>());
-        }
         switch (step) {
             case DELETE -> deleteTable(name);
             case RECREATE -> {
@@ -141,7 +116,6 @@ class ArchiveModelTest extends BackupTestBase {
             }
             case TOGGLE_SETTING ->
                 tables.computeIfPresent(name, (_, table) -> {
-                    refusableTimes.addAll(timesByChangedTable.get(name));
                     callOperation(
                             "UpdateTable",
                             Map.of("TableName", name, "ConflictMode", table.isPipelined ? "EXCLUSIVE" : "PIPELINED"));
@@ -165,7 +139,6 @@ class ArchiveModelTest extends BackupTestBase {
                 archiver.awaitCheckpoints(2);
                 clockOffsetMillis.set(stepCount <= Step.values().length ? 240_000 : -240_000);
                 archiver.awaitCheckpoints(2);
-                timesByChangedTable.clear();
                 clockOffsetMillis.set(0);
                 archiver.awaitCheckpoints(2);
             }
@@ -227,22 +200,9 @@ class ArchiveModelTest extends BackupTestBase {
         new ClusterClient(client).callOperation(operation, request);
     }
 
-    private void checkInexactCut(Instant time, Map<String, TableState> expectedTables) {
-        Map<String, TableState> states = readCut(time, true);
-        assertThat(states).containsOnlyKeys(expectedTables.keySet());
-        states.forEach((name, state) -> assertThat(state.ids).isEqualTo(expectedTables.get(name).ids));
-    }
-
     private Map<String, TableState> readCut(Instant time) {
-        return readCut(time, false);
-    }
-
-    private Map<String, TableState> readCut(Instant time, boolean allowsInexactTables) {
         try {
             var cut = new ArchiveCut(directory.resolve("archive"), time, FileCipher.PLAINTEXT);
-            if (allowsInexactTables) {
-                cut.allowInexactTables();
-            }
             return readTables(cut.writeExports(Set.of(), Files.createTempDirectory(directory, "cut")));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

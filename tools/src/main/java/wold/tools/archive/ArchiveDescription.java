@@ -3,6 +3,7 @@ package wold.tools.archive;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.metadata.TableEvents;
@@ -32,6 +33,16 @@ record ArchiveDescription(JsonNode json) {
     @Nullable
     Map<Integer, TableSchema> parseDeletedTables() {
         return json.path("DeletedTables").isEmpty() ? null : TableSchema.parseTables(json.path("DeletedTables"));
+    }
+
+    /** Returns the definitions that the described events have superseded, by the indexes of those among all events; or null for none. */
+    @Nullable
+    Map<Long, TableSchema> parsePreviousDefinitions() {
+        Map<Long, TableSchema> tableByEventIndex = new TreeMap<>();
+        json.path("PreviousDefinitions")
+                .forEach(definition -> tableByEventIndex.put(
+                        definition.path("EventIndex").asLong(), TableSchema.parseTable(definition.path("Table"))));
+        return tableByEventIndex.isEmpty() ? null : tableByEventIndex;
     }
 
     long getArchivedTimestamp() {

@@ -172,6 +172,7 @@ public final class Archiver {
                 startCatalog.tables(),
                 start.getEventCount(),
                 null,
+                null,
                 null);
         reportedTimestamp = start.getArchivedTimestamp();
         // archiveChanges detects a refusal.
@@ -243,7 +244,8 @@ public final class Archiver {
                         endCatalog.tables(),
                         end.getEventCount(),
                         end.listEventsAfter(last.eventCount()),
-                        end.parseDeletedTables());
+                        end.parseDeletedTables(),
+                        end.parsePreviousDefinitions());
                 period.appendCheckpoint(checkpoint, last);
                 last = checkpoint.withoutChanges();
                 stallDetector.recordCheckpoint();

@@ -100,10 +100,8 @@ final class CutTables {
     }
 
     private void applyEvents(List<TableEvents.Event> events) {
-        // An event that was still uncommitted at the earlier checkpoint can have a lower timestamp.
-        Map<Boolean, List<TableEvents.Event>> eventsBySide = events.stream()
-                .collect(Collectors.partitioningBy(
-                        event -> Math.max(event.timestamp(), interval.before().timestamp() + 1) <= timestamp));
+        Map<Boolean, List<TableEvents.Event>> eventsBySide =
+                events.stream().collect(Collectors.partitioningBy(this::precedesCut));
         List<TableEvents.Event> earlier = eventsBySide.getOrDefault(true, List.of());
         List<TableEvents.Event> later = eventsBySide.getOrDefault(false, List.of());
         Map<Integer, TableSchema> namedBefore = new HashMap<>(tablesBefore);
@@ -125,7 +123,12 @@ final class CutTables {
             } else if (after != null && !hasUpdate(later, number)) {
                 addTable(number, after);
             } else if (before != null || after != null) {
-                addTableWithUnknownSettings(number, Objects.requireNonNull(before != null ? before : after));
+                TableSchema superseded = findSupersededDefinition(events, number);
+                if (superseded != null) {
+                    addTable(number, superseded);
+                } else {
+                    addTableWithUnknownSettings(number, Objects.requireNonNull(before != null ? before : after));
+                }
             } else {
                 hasUnknownTable = true;
             }
@@ -134,6 +137,22 @@ final class CutTables {
         if (hasUnknownTable && (tableNames.isEmpty() || !tableByName.keySet().containsAll(tableNames))) {
             throw createIntervalError("a table that the archive does not know was deleted");
         }
+    }
+
+    /** An event that was still uncommitted at the earlier checkpoint can have a lower timestamp. */
+    private boolean precedesCut(TableEvents.Event event) {
+        return Math.max(event.timestamp(), interval.before().timestamp() + 1) <= timestamp;
+    }
+
+    /** Returns the definition that the table's first update after the cut has superseded, or null if there is none or it is unknown. */
+    private @Nullable TableSchema findSupersededDefinition(List<TableEvents.Event> events, int number) {
+        for (int position = 0; position < events.size(); position++) {
+            TableEvents.Event event = events.get(position);
+            if (event.tableId() == number && event.kind() == TableEvents.Kind.UPDATED && !precedesCut(event)) {
+                return interval.after().findPreviousDefinition(position);
+            }
+        }
+        return null;
     }
 
     private @Nullable TableSchema findTableAfter(int number) {

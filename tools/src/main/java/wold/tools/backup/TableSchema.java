@@ -76,9 +76,14 @@ public record TableSchema(
     public static SortedMap<Integer, TableSchema> parseTables(JsonNode list) {
         SortedMap<Integer, TableSchema> tables = new TreeMap<>();
         for (JsonNode table : list) {
-            tables.put(table.path("TableNumber").asInt(), parseSchema(table, table.path("TimeToLiveAttributeName")));
+            tables.put(table.path("TableNumber").asInt(), parseTable(table));
         }
         return tables;
+    }
+
+    /** Parses one element of the list of {@link #parseTables}. */
+    public static TableSchema parseTable(JsonNode table) {
+        return parseSchema(table, table.path("TimeToLiveAttributeName"));
     }
 
     private static TableSchema parseSchema(JsonNode table, JsonNode timeToLiveAttribute) {

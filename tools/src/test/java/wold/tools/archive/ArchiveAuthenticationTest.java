@@ -166,7 +166,15 @@ class ArchiveAuthenticationTest {
             try (var writer = new ChangeWriter(period, last.timestamp(), period.getWritingCipher())) {
                 writer.addLine("{}".getBytes(UTF_8));
                 var next = new Checkpoint(
-                        seconds * 1_000_000, seconds * 1_000, writer.finishFiles(), 0, Map.of(), null, null, null);
+                        seconds * 1_000_000,
+                        seconds * 1_000,
+                        writer.finishFiles(),
+                        0,
+                        Map.of(),
+                        null,
+                        null,
+                        null,
+                        null);
                 period.appendCheckpoint(next, last);
                 last = next;
             }
@@ -217,6 +225,6 @@ class ArchiveAuthenticationTest {
     }
 
     private static Checkpoint createCheckpoint(long seconds) {
-        return new Checkpoint(seconds * 1_000_000, seconds * 1_000, List.of(), 0, Map.of(), null, null, null);
+        return new Checkpoint(seconds * 1_000_000, seconds * 1_000, List.of(), 0, Map.of(), null, null, null, null);
     }
 }

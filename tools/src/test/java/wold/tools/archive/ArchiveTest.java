@@ -28,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.TableDefinition;
 import wold.metadata.TableEvents;
 import wold.tools.Main;
@@ -36,7 +35,6 @@ import wold.tools.SyncRecorder;
 import wold.tools.backup.DataFile;
 import wold.tools.backup.JsonFiles;
 import wold.tools.backup.TableSchema;
-import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 
 class ArchiveTest {
@@ -77,6 +75,7 @@ class ArchiveTest {
                             0,
                             tables,
                             isVersion5Active ? 0L : null,
+                            null,
                             null,
                             null));
         }
@@ -232,7 +231,7 @@ class ArchiveTest {
                     .forEach((timestamp, millis) -> writer.addLine(JsonFiles.MAPPER.writeValueAsBytes(
                             Map.of("Millis", millis, "transaction", Map.of("CommitTimestamp", timestamp)))));
             appendCheckpoint(
-                    period, new Checkpoint(5_000_000, 30_000, writer.finishFiles(), 0, null, null, null, null));
+                    period, new Checkpoint(5_000_000, 30_000, writer.finishFiles(), 0, null, null, null, null, null));
         }
         assertThat(createCut(Instant.ofEpochMilli(wallMillis)).formatId()).endsWith(" " + expectedTimestamp);
     }
@@ -310,7 +309,7 @@ class ArchiveTest {
         var events = List.of(
                 new TableEvents.Event(6_000_000, 6_000, 2, TableEvents.Kind.REMOVED),
                 new TableEvents.Event(8_000_000, 8_000, 3, TableEvents.Kind.ADDED));
-        appendCheckpoint(period, new Checkpoint(10_000_000, 10_000, List.of(), 1, newTables, 2L, events, null));
+        appendCheckpoint(period, new Checkpoint(10_000_000, 10_000, List.of(), 1, newTables, 2L, events, null, null));
         assertThat(selectTables(wallMillis / 1_000)).isEqualTo(Map.of("name", 2));
         assertThat(selectTables(7)).isEmpty();
         assertThat(selectTables(9)).isEqualTo(Map.of("name", 3));
@@ -374,7 +373,8 @@ class ArchiveTest {
         try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT)) {
             writer.addLine(JsonFiles.MAPPER.writeValueAsBytes(
                     Map.of("TableNumber", 2, "transaction", Map.of("CommitTimestamp", 4_000_000))));
-            appendCheckpoint(period, new Checkpoint(6_000_000, 6_000, writer.finishFiles(), 0, null, null, null, null));
+            appendCheckpoint(
+                    period, new Checkpoint(6_000_000, 6_000, writer.finishFiles(), 0, null, null, null, null, null));
         }
         appendCheckpoint(period, createCheckpoint(8, 0, Map.of(2, createSchema("late", "l", false))));
         assertThat(selectTables(3)).isEmpty();
@@ -401,7 +401,8 @@ class ArchiveTest {
                         null,
                         4L,
                         events,
-                        Map.of(2, createSchema("brief", "b", false))));
+                        Map.of(2, createSchema("brief", "b", false)),
+                        null));
         assertThat(selectTables(3)).isEqualTo(Map.of("brief", 2));
         assertThat(selectTables(5)).isEmpty();
         assertThatThrownBy(() -> selectTables(7)).hasMessageContaining("does not know");
@@ -413,7 +414,7 @@ class ArchiveTest {
         Period period = createPeriod("a", 0, 0, 1);
         appendCheckpoint(period, createCheckpoint(2, 0, Map.of(2, createSchema("deleted", "d", false))));
         var events = List.of(new TableEvents.Event(9_000_000, 29_000, 2, TableEvents.Kind.REMOVED));
-        appendCheckpoint(period, new Checkpoint(11_000_000, 31_000, List.of(), 1, Map.of(), 1L, events, null));
+        appendCheckpoint(period, new Checkpoint(11_000_000, 31_000, List.of(), 1, Map.of(), 1L, events, null, null));
 
         assertThat(selectTables(10)).containsOnlyKeys("deleted");
         assertThat(selectTables(28)).containsOnlyKeys("deleted");
@@ -436,10 +437,11 @@ class ArchiveTest {
                         Map.of(2, createSchema("deleted", "d", false)),
                         0L,
                         List.of(),
+                        null,
                         null));
         var events = List.of(new TableEvents.Event(
                 eventTimestampSeconds * 1_000_000, eventWallSeconds * 1_000, 2, TableEvents.Kind.REMOVED));
-        appendCheckpoint(period, new Checkpoint(11_000_000, 131_000, List.of(), 1, Map.of(), 1L, events, null));
+        appendCheckpoint(period, new Checkpoint(11_000_000, 131_000, List.of(), 1, Map.of(), 1L, events, null, null));
 
         assertThatThrownBy(() -> selectTables(115)).hasMessageContaining("a node's clock was wrong");
         assertThat(selectTables(130)).isEmpty();
@@ -450,7 +452,7 @@ class ArchiveTest {
     void keepsATableThatWasDeletedAfterAnOutageWithoutEvents() throws IOException {
         Period period = createPeriod("a", 0, 0, 1);
         appendCheckpoint(period, createCheckpoint(2, 0, Map.of(2, createSchema("deleted", "d", false))));
-        appendCheckpoint(period, new Checkpoint(11_000_000, 31_000, List.of(), 1, Map.of(), null, null, null));
+        appendCheckpoint(period, new Checkpoint(11_000_000, 31_000, List.of(), 1, Map.of(), null, null, null, null));
 
         assertThatThrownBy(() -> selectTables(25)).hasMessageContaining("because it was deleted");
         assertThat(createInexactCut(25).selectTables(Set.of())).containsOnlyKeys("deleted");
@@ -507,19 +509,40 @@ class ArchiveTest {
         assertThat(selectTables(3)).containsOnlyKeys("expiring");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "An archive has the settings of tables only at its checkpoints",
-            withExceptions = CommandException.class)
-    void restoresTheSettingsBetweenTwoUpdates() throws IOException {
-        appendTwoUpdates(createSchema("expiring", "e", false));
+    /** The updates are the events 7 to 9, at 4, 6 and 8 s. The cluster has evicted the definitions before {@code firstIndex}. */
+    @ParameterizedTest
+    @ValueSource(longs = {7, 9})
+    void restoresTheSettingsBetweenTwoUpdates(long firstIndex) throws IOException {
+        Period period = createPeriod("a", 0, 0, 1);
+        appendCheckpoint(period, createCheckpoint(2, 0, Map.of(2, createSchema("expiring", "e", false, "ttl7"))));
+        List<TableEvents.Event> events = LongStream.of(4, 6, 8)
+                .mapToObj(seconds ->
+                        new TableEvents.Event(seconds * 1_000_000, seconds * 1_000, 2, TableEvents.Kind.UPDATED))
+                .toList();
+        Map<Long, TableSchema> definitions = LongStream.range(firstIndex, 10)
+                .boxed()
+                .collect(
+                        Collectors.toMap(index -> index, index -> createSchema("expiring", "e", false, "ttl" + index)));
+        Map<Integer, TableSchema> tables = Map.of(2, createSchema("expiring", "e", false, "ttl10"));
+        appendCheckpoint(
+                period, new Checkpoint(10_000_000, 10_000, List.of(), 0, tables, 10L, events, null, definitions));
 
-        assertThat(createCut(Instant.ofEpochSecond(5))
-                        .selectTables(Set.of())
-                        .get("expiring")
-                        .schema()
-                        .timeToLiveAttribute())
-                .isNotNull();
+        assertThat(readTimeToLiveAttribute(3)).isEqualTo("ttl7");
+        assertThat(readTimeToLiveAttribute(7)).isEqualTo("ttl9");
+        assertThat(readTimeToLiveAttribute(9)).isEqualTo("ttl10");
+        if (firstIndex == 7) {
+            assertThat(readTimeToLiveAttribute(5)).isEqualTo("ttl8");
+        } else {
+            assertThatThrownBy(() -> selectTables(5)).hasMessageContaining("settings of table expiring");
+        }
+    }
+
+    private String readTimeToLiveAttribute(long seconds) throws IOException {
+        return createCut(Instant.ofEpochSecond(seconds))
+                .selectTables(Set.of())
+                .get("expiring")
+                .schema()
+                .timeToLiveAttribute();
     }
 
     @Test
@@ -566,7 +589,7 @@ class ArchiveTest {
                     .forEach(number -> writer.addLine(JsonFiles.MAPPER.writeValueAsBytes(
                             Map.of("TableNumber", number, "transaction", Map.of("CommitTimestamp", 4_000_000)))));
             appendCheckpoint(
-                    period, new Checkpoint(6_000_000, 6_000, writer.finishFiles(), 0, tables, null, null, null));
+                    period, new Checkpoint(6_000_000, 6_000, writer.finishFiles(), 0, tables, null, null, null, null));
         }
 
         assertThat(selectTables(5, "unchanged")).containsOnlyKeys("unchanged");
@@ -588,7 +611,7 @@ class ArchiveTest {
         var events = List.of(
                 new TableEvents.Event(4_000_000, 4_000, 2, TableEvents.Kind.UPDATED),
                 new TableEvents.Event(8_000_000, 8_000, 2, TableEvents.Kind.UPDATED));
-        appendCheckpoint(period, new Checkpoint(10_000_000, 10_000, List.of(), 0, null, 2L, events, null));
+        appendCheckpoint(period, new Checkpoint(10_000_000, 10_000, List.of(), 0, null, 2L, events, null, null));
     }
 
     private static void appendCheckpoint(Period period, Checkpoint checkpoint) throws IOException {
@@ -600,7 +623,7 @@ class ArchiveTest {
 
     private static Checkpoint createCheckpointWithOffset(long seconds, long offsetSeconds) {
         return new Checkpoint(
-                seconds * 1_000_000, (seconds + offsetSeconds) * 1_000, List.of(), 0, null, null, null, null);
+                seconds * 1_000_000, (seconds + offsetSeconds) * 1_000, List.of(), 0, null, null, null, null, null);
     }
 
     private ArchiveCut createCut(Instant time) throws IOException {
@@ -649,7 +672,8 @@ class ArchiveTest {
     }
 
     private static Checkpoint createCheckpoint(long seconds, int deletionCount, Map<Integer, TableSchema> tables) {
-        return new Checkpoint(seconds * 1_000_000, seconds * 1_000, List.of(), deletionCount, tables, null, null, null);
+        return new Checkpoint(
+                seconds * 1_000_000, seconds * 1_000, List.of(), deletionCount, tables, null, null, null, null);
     }
 
     private List<DataFile> mergeVersions(List<ItemVersion> versions, String name) throws IOException {

@@ -83,6 +83,7 @@ record ArchiveDescriptionRequest(Call call, boolean includesTables, long knownEv
                 List<TableEvents.Event> newEvents = events.listEventsAfter(knownEventCount);
                 writeEvents(json, newEvents);
                 writeDeletedTables(json, state.deletedTables(), newEvents);
+                writePreviousDefinitions(json, events);
             }
         }
     }
@@ -107,6 +108,20 @@ record ArchiveDescriptionRequest(Call call, boolean includesTables, long knownEv
                 .map(DeletedTables.Entry::table)
                 .filter(table -> tableIds.contains(table.id()))
                 .forEach(table -> TableDescriptions.writeBackupEntry(json, table));
+        json.writeEndArray();
+    }
+
+    private void writePreviousDefinitions(JsonGenerator json, TableEvents events) {
+        json.writeArrayPropertyStart("PreviousDefinitions");
+        for (TableEvents.PreviousDefinition definition : events.previousDefinitions()) {
+            if (definition.eventIndex() >= knownEventCount) {
+                json.writeStartObject()
+                        .writeNumberProperty("EventIndex", definition.eventIndex())
+                        .writeName("Table");
+                TableDescriptions.writeBackupEntry(json, definition.table());
+                json.writeEndObject();
+            }
+        }
         json.writeEndArray();
     }
 

@@ -17,7 +17,7 @@ public final class TableDescriptions {
         if (table.timeToLiveAttribute() != null) {
             json.writeStringProperty("TimeToLiveAttributeName", table.timeToLiveAttribute());
         }
-        writeDefinition(json, omitDuplicateKeys(table), null, Map.of());
+        writeDefinition(json, table.withoutDuplicateKeys(), null, Map.of());
         json.writeEndObject();
     }
 
@@ -50,14 +50,5 @@ public final class TableDescriptions {
         }
         TableSettings.writeOptions(json, table);
         ProvisioningMembers.writeTableMembers(json, table.options().provisioning(), creationSeconds);
-    }
-
-    /** A duplicate key is data of the table, which only a key that may read items gets. */
-    static TableDefinition omitDuplicateKeys(TableDefinition table) {
-        return table.withIndexes(table.indexes().stream()
-                .map(index -> index.status().duplicateKey() == null
-                        ? index
-                        : index.withStatus(index.id(), index.status().withoutDuplicateKey()))
-                .toList());
     }
 }

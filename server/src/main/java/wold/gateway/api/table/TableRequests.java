@@ -383,9 +383,7 @@ public final class TableRequests {
                             });
             TableDescriptions.writeDefinition(
                     json,
-                    call.getAccessKey().rights().hasRight(Right.SCAN)
-                            ? table
-                            : TableDescriptions.omitDuplicateKeys(table),
+                    call.getAccessKey().rights().hasRight(Right.SCAN) ? table : table.withoutDuplicateKeys(),
                     tableArn,
                     sizesByKeySpace);
             stream.ifPresent(latest -> StreamSpecification.writeMembers(json, call, latest));
