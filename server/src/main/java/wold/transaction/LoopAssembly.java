@@ -258,7 +258,6 @@ final class LoopAssembly {
                         markClock,
                         admission,
                         memory,
-                        watermarkSender,
                         scratch,
                         sender,
                         hooks,

@@ -53,10 +53,6 @@ public final class WatermarkSender {
         ledShards.set(shard, isLeading);
     }
 
-    public int getLedShardCount() {
-        return ledShards.cardinality();
-    }
-
     public void queueReport(int nodeId) {
         if (hooks.hasRelays && router.getRanges().getDataShardCount() <= MAX_EXCHANGE_SHARD_COUNT) {
             exchange.requestRounds();

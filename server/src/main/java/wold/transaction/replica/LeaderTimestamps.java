@@ -6,7 +6,6 @@ import wold.time.TimerWheel;
 import wold.time.TimestampClock;
 import wold.time.WallTimes;
 import wold.transaction.loop.NodeHooks;
-import wold.transaction.loop.WatermarkSender;
 import wold.transaction.protocol.Command;
 import wold.transaction.support.BatchClock;
 
@@ -15,19 +14,12 @@ public final class LeaderTimestamps {
     /** All leaders log their clocks at the multiples of this, so those of one loop share a sync and a frame. */
     private static final long ENTRY_INTERVAL_MICROS = 1_000_000;
 
-    /** The idle shards of a loop that leads more than this many skip intervals. */
-    private static final int MAX_IDLE_ENTRIES_PER_INTERVAL = 512;
-
-    /** They skip none if the clock would otherwise stop within this time. */
-    private static final long MIN_REMAINING_MICROS = 2 * ENTRY_INTERVAL_MICROS;
-
     /** A clock that jumps or stops for longer outdates the logged mapping to wall time. */
     private static final long MAX_OFFSET_ERROR_MICROS = 2_000;
 
     private final LeaderLog log;
     private final TimerWheel timers;
     private final BatchClock markClock;
-    private final WatermarkSender watermarkSender;
     private final NodeHooks hooks;
     private final TimestampClock clock;
 
@@ -42,13 +34,11 @@ public final class LeaderTimestamps {
             TimerWheel timers,
             ClusterClock clusterClock,
             BatchClock markClock,
-            WatermarkSender watermarkSender,
             NodeHooks hooks,
             long loggedTimestamp) {
         this.hooks = hooks;
         this.timers = timers;
         this.markClock = markClock;
-        this.watermarkSender = watermarkSender;
         this.log = log;
         clock = clusterClock.getTimestampClock();
         // A recovery can lose the shard's highest timestamps, but all of those belong to earlier generations.
@@ -109,10 +99,7 @@ public final class LeaderTimestamps {
         } else if (delayMicros > 0) {
             timers.scheduleTask(delayMicros / 1_000, () -> scheduleClockEntry(intervalIndex));
         } else {
-            int intervalsPerEntry = Math.ceilDiv(watermarkSender.getLedShardCount(), MAX_IDLE_ENTRIES_PER_INTERVAL);
-            if ((intervalIndex % intervalsPerEntry == 0 || remainingMicros < MIN_REMAINING_MICROS)
-                    && readClock() >= nextEntryTimestamp
-                    && canAppendIdleEntry()) {
+            if (readClock() >= nextEntryTimestamp && canAppendIdleEntry()) {
                 appendClockEntry();
             }
             scheduleClockEntries();

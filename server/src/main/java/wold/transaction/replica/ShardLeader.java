@@ -26,7 +26,6 @@ import wold.transaction.coordinator.Attempt;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.loop.NodeHooks;
-import wold.transaction.loop.WatermarkSender;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.PredictionHolds;
@@ -116,7 +115,6 @@ public final class ShardLeader extends LeaderLog {
             BatchClock markClock,
             Admission admission,
             RequestMemory memory,
-            WatermarkSender watermarkSender,
             ByteWriter scratch,
             MessageSender sender,
             NodeHooks hooks,
@@ -147,7 +145,6 @@ public final class ShardLeader extends LeaderLog {
                 timers,
                 clusterClock,
                 markClock,
-                watermarkSender,
                 hooks,
                 state.getTimestamps().getLastTimestamp());
         state.getFenceTermsByShard()
