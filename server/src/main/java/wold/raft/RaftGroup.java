@@ -250,6 +250,11 @@ public final class RaftGroup implements Replica {
         return isOutsidePin(nodeId) && configuration.isVoter(nodeId);
     }
 
+    /** See {@link QuorumPin#hasStoppingPartner}. */
+    public boolean hasStoppingPartner() {
+        return quorumPin.hasStoppingPartner();
+    }
+
     public long getConfigurationIndex() {
         return configurationIndex;
     }
@@ -315,9 +320,9 @@ public final class RaftGroup implements Replica {
         Configuration logged = log.getLastConfiguration();
         Configuration previous = configuration;
         configuration = logged != null && logged.index() > applied.index() ? logged : applied;
-        if (!configuration.voters().equals(previous.voters())) {
-            // A partner that is removed or demoted discards its pin.
-            quorumPin.stopVouching();
+        if (!configuration.voters().equals(previous.voters())
+                || !configuration.exchangedVoters().equals(previous.exchangedVoters())) {
+            quorumPin.observeVoters();
         }
         configurationIndex = configuration.index();
         diskFence.recordPeerEpochs(configuration.diskEpochs());

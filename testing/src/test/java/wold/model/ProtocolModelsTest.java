@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short seeded searches of each model. The searches with a disabled rule show that they can find a violation. */
 class ProtocolModelsTest {
@@ -60,10 +61,29 @@ class ProtocolModelsTest {
     void findsNoViolationAfterSuccessiveChangesOfTheVoters() {
         var rules = EnumSet.allOf(ReplicaModel.Rule.class);
         for (long seed = 0; seed < 5_000; seed++) {
-            assertThatCode(new SynchronousSchedule(seed, rules)::runSchedule)
+            assertThatCode(new SynchronousSchedule(seed, 3, rules)::runSchedule)
                     .as("seed=%d", seed)
                     .doesNotThrowAnyException();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void findsNoViolationAfterChangesOfTheVotersUnderAPin(int voterCount) {
+        var rules = EnumSet.allOf(ReplicaModel.Rule.class);
+        for (long seed = 0; seed < 2_000; seed++) {
+            assertThatCode(new SynchronousSchedule(seed, voterCount, rules)::runScheduleAfterPin)
+                    .as("seed=%d", seed)
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void findsAViolationIfVouchingOutlastsItsQuorum() {
+        var rules = EnumSet.complementOf(EnumSet.of(ReplicaModel.Rule.VOUCHING_NEEDS_A_QUORUM));
+        assertThatCode(() -> LongStream.range(0, 2_000)
+                        .forEach(seed -> new SynchronousSchedule(seed, 3, rules).runScheduleAfterPin()))
+                .hasMessageStartingWith("partners vouch wrongly");
     }
 
     @ParameterizedTest
@@ -91,6 +111,8 @@ class ProtocolModelsTest {
                 "LEADER_COUNTS_AFTER_SYNC",
                 "SERVE_AFTER_SYNC",
                 "VOTER_CHANGE_ENDS_VOUCHING",
+                "VOUCHING_SURVIVES_A_REPLACEMENT",
+                "SKIP_ENDS_PARTIAL_VOUCHING",
                 "OUTSIDE_VOTE_ENDS_VOUCHING",
                 "VOUCH_IN_THE_PARTNERS_TERM",
                 "VOUCH_AFTER_RECOVERY",

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import wold.model.ReplicaModel.Action;
 import wold.model.ReplicaModel.AskPartners;
 import wold.model.ReplicaModel.AskTerms;
+import wold.model.ReplicaModel.Campaign;
 import wold.model.ReplicaModel.Cluster;
 import wold.model.ReplicaModel.Deliver;
 import wold.model.ReplicaModel.Message;
@@ -23,7 +24,7 @@ import wold.model.ReplicaModel.SkipLearners;
 import wold.model.ReplicaModel.SyncLog;
 
 /**
- * A schedule of {@link ReplicaModel} with four nodes, in which each action's messages are delivered at once within a random partition, and
+ * A schedule of {@link ReplicaModel} with three or five voters and a learner, in which each action's messages are delivered at once within a random partition, and
  * the others late or never. It reaches several successive changes of the voters, which the model's own schedules rarely do.
  */
 final class SynchronousSchedule {
@@ -35,9 +36,13 @@ final class SynchronousSchedule {
     private final boolean hasPins;
     private final List<Message> delayedMessages = new ArrayList<>();
 
-    SynchronousSchedule(long seed, Set<Rule> rules) {
+    /** The remaining steps without a campaign or a fault. */
+    private int stableStepCount;
+
+    SynchronousSchedule(long seed, int voterCount, Set<Rule> rules) {
         random = new SplittableRandom(seed);
-        cluster = new Cluster(4, Operation.SKIPS, rules);
+        cluster = new Cluster(
+                voterCount + 1, voterCount == 3 ? Operation.SKIPS : Operation.SKIPS_WITH_FIVE_VOTERS, rules);
         hasPins = seed % 2 == 0;
     }
 
@@ -61,8 +66,36 @@ final class SynchronousSchedule {
         cluster.checkLiveness();
     }
 
+    /**
+     * Starts from a serving leader and a minimal quorum of which a random subset is pinned and vouched for. Few schedules reach that
+     * state by themselves, and then change the voters.
+     */
+    void runScheduleAfterPin() {
+        int voters = ReplicaModel.getVoters(cluster.replicas[0].log);
+        cluster.executeSynchronously(new Campaign(0));
+        for (int follower = 1; follower < cluster.replicas.length; follower++) {
+            cluster.replicateLog(0, follower);
+        }
+        int quorum = ((1 << (Integer.bitCount(voters) / 2 + 1)) - 1) << (random.nextInt(4) == 0 ? 1 : 0);
+        for (int node = 0; node < cluster.replicas.length; node++) {
+            if (containsNode(quorum, node) && random.nextInt(3) > 0) {
+                cluster.executeAction(new PinQuorum(node, quorum));
+            }
+        }
+        for (int node = 0; node < cluster.replicas.length; node++) {
+            cluster.executeSynchronously(new AskPartners(node));
+        }
+        // A stable leader completes several changes.
+        stableStepCount = random.nextInt(STEP_COUNT / 2);
+        runSchedule();
+    }
+
     private Action drawAction() {
         List<Action> actions = cluster.listLocalActions(random);
+        if (stableStepCount-- > 0) {
+            actions.removeIf(
+                    action -> action instanceof Campaign || action instanceof Restart || action instanceof RestoreDisk);
+        }
         if (!delayedMessages.isEmpty()) {
             int age = random.nextInt(Math.min(MAX_MESSAGE_AGE, delayedMessages.size()));
             actions.add(new Deliver(delayedMessages.reversed().get(age)));

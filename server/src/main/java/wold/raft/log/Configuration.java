@@ -75,6 +75,11 @@ public record Configuration(
         return (2 * voters.size() - exchangedVoters.size()) / 2 + 1;
     }
 
+    /** Returns whether {@code nodeIds} are a quorum that needs each of them, and includes no exchanged voter. */
+    public boolean isMinimalQuorum(List<Integer> nodeIds) {
+        return nodeIds.stream().allMatch(id -> getWeight(id) == 2) && nodeIds.size() == (getQuorumWeight() + 1) / 2;
+    }
+
     /**
      * Returns whether {@code nodeIds} can have committed entries that no other member has seen. Half of the weight
      * suffices: it is a majority of a next configuration without one voter, unless one site would hold that majority.

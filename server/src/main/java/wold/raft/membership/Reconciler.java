@@ -111,6 +111,9 @@ public final class Reconciler {
             leader.appendConfiguration(voters, desiredLearners, List.of());
             return true;
         }
+        if (group.hasStoppingPartner()) {
+            return false;
+        }
         List<Integer> removableVoters = listUndesiredNodes(voters).stream()
                 .filter(nodeId -> isAllowed(removeNode(voters, nodeId)))
                 .toList();
@@ -134,7 +137,11 @@ public final class Reconciler {
     private boolean promoteLearner() {
         for (int nodeId : learners) {
             List<Integer> newVoters = addNode(voters, nodeId);
-            if (isCaughtUp(nodeId) && !awaitsWarmUp(nodeId) && isAllowed(newVoters) && canCommit(newVoters)) {
+            if (isCaughtUp(nodeId)
+                    && !awaitsWarmUp(nodeId)
+                    && !wouldDependOnBusyLearner(nodeId)
+                    && isAllowed(newVoters)
+                    && canCommit(newVoters)) {
                 leader.appendConfiguration(newVoters, removeNode(learners, nodeId), findExchangedVoters(nodeId));
                 return true;
             }
@@ -149,6 +156,19 @@ public final class Reconciler {
                 && learner.isWarmingUp()
                 && !leader.isIdle()
                 && voters.stream().allMatch(this::isCaughtUp);
+    }
+
+    /** A learner that shuts down is busy. After a reboot as a voter that every quorum needs, it would wait for the absent voters. */
+    private boolean wouldDependOnBusyLearner(int learnerId) {
+        Progress learner = leader.findMember(learnerId);
+        if (learner == null || !learner.isBusy()) {
+            return false;
+        }
+        List<Integer> exchangedVoters = findExchangedVoters(learnerId);
+        long caughtUpCount = voters.stream()
+                .filter(nodeId -> !exchangedVoters.contains(nodeId) && isCaughtUp(nodeId))
+                .count();
+        return 2 * caughtUpCount <= voters.size() + (exchangedVoters.isEmpty() ? 1 : 0);
     }
 
     /** Returns the voter that {@code learnerId} replaces, and the learner; or nothing if it is an addition. */

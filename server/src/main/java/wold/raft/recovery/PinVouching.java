@@ -55,6 +55,11 @@ final class PinVouching {
         pinByPartnerId.values().removeIf(nodeIds -> !nodeIds.contains(senderId));
     }
 
+    /** A partner that is demoted discards its pin, and so does one that learns of a quorum without any of its partners. */
+    void observeVoters() {
+        pinByPartnerId.values().removeIf(nodeIds -> !isMinimalQuorum(nodeIds));
+    }
+
     void stopVouching(int partnerId) {
         pinByPartnerId.remove(partnerId);
         firstReplyByPartnerId.remove(partnerId);
@@ -69,11 +74,11 @@ final class PinVouching {
         firstReplyByPartnerId.clear();
     }
 
-    private boolean isMinimalQuorum(List<Integer> nodeIds) {
+    /** Returns whether this replica may pin {@code nodeIds}, or vouch under that pin, in its current configuration. */
+    boolean isMinimalQuorum(List<Integer> nodeIds) {
         Configuration configuration = group.getConfiguration();
-        return configuration.exchangedVoters().isEmpty()
-                && configuration.voters().containsAll(nodeIds)
-                && nodeIds.size() == configuration.voters().size() / 2 + 1
-                && nodeIds.contains(group.loop.nodeId);
+        return configuration.isMinimalQuorum(nodeIds)
+                && nodeIds.contains(group.loop.nodeId)
+                && (configuration.exchangedVoters().isEmpty() || group.loop.placement.isVersion5Active());
     }
 }

@@ -24,6 +24,8 @@ import wold.raft.log.PinState;
  * <p>The transitions are unpinned, pinned, releasing, unpinned. The last one needs every partner's reply, or the proof of an election
  * without this replica, so that they no longer all vouch for it. A recovery suspends the pin, and keeps it only if every partner
  * vouches. A lost partner therefore stops a pinned replica even after the absent voters have returned (journal/pinned-quorums.md).
+ *
+ * <p>The pin is a quorum at every step of the replacement of an absent voter, so it lasts until the last step has committed.
  */
 public final class QuorumPin {
     /** The election timeouts of absence before a pin. In a shorter outage, a change of the partition is likelier than a reboot. */
@@ -31,6 +33,8 @@ public final class QuorumPin {
 
     /** The election timeouts from the last {@link #pinForShutdown} in which the process ends. */
     private static final int TIMEOUTS_PER_SHUTDOWN = 2;
+
+    private static final long NO_TIME = -1;
 
     /** A partner's query, which named {@code nodeIds} as the only voters that it reaches. */
     private record Agreement(List<Integer> nodeIds, boolean isStopping, long arrivalNanos) {}
@@ -50,6 +54,7 @@ public final class QuorumPin {
 
     private long nonce;
     private long queryNanos;
+    private long shutdownStartNanos;
     private long shutdownExpiryNanos;
 
     /** Whether a partner waits for this replica's agreement, or for it to vouch. */
@@ -57,6 +62,12 @@ public final class QuorumPin {
 
     /** Whether a node outside the pin has led or campaigned since it was set. This replica's configuration may not list that node. */
     private boolean hasOutsideRequest;
+
+    /** Whether a learner or an exchanged voter has campaigned since the last leader. It may have a later configuration. */
+    private boolean hasOutsideCandidate;
+
+    /** Since when the release has been both needed and possible, or {@code NO_TIME}. */
+    private long releaseDelayStartNanos = NO_TIME;
 
     /** Until this time, a node that the configuration does not list as a voter may lead, although the pin has dropped its messages. */
     private long unlistedLeaderExpiryNanos;
@@ -108,6 +119,7 @@ public final class QuorumPin {
         if (!isStopping()) {
             // The earlier replies do not show that a partner knows of the shutdown.
             invalidateReplies();
+            shutdownStartNanos = loop.nowNanos;
         }
         shutdownExpiryNanos = loop.nowNanos + TIMEOUTS_PER_SHUTDOWN * loop.settings.electionTimeoutNanos();
         if (!group.isReady()) {
@@ -117,7 +129,16 @@ public final class QuorumPin {
         if (partnerIds.stream().anyMatch(this::isSuspected)) {
             return false;
         }
-        return getState().isReleasing() || !partnerIds.stream().allMatch(this::isReadyForShutdown);
+        return getState().isReleasing()
+                || !partnerIds.stream().allMatch(this::isReadyForShutdown)
+                || (partnerIds.isEmpty() && isNeededByMove());
+    }
+
+    /** Returns whether a partner is shutting down. A change of the voters could end the vouching that its next start needs. */
+    public boolean hasStoppingPartner() {
+        return agreementsByNodeId.values().stream()
+                .anyMatch(agreement -> agreement.isStopping()
+                        && loop.nowNanos - agreement.arrivalNanos() < loop.settings.electionTimeoutNanos());
     }
 
     /** Returns whether a recovery has yet to decide on the stored pin. It stays stored, because {@code --trust-disk} can end that recovery. */
@@ -127,6 +148,12 @@ public final class QuorumPin {
 
     public void stopVouching() {
         vouching.stopVouching();
+        invalidateVouchingReplies();
+    }
+
+    /** Must follow each change of the voters. */
+    public void observeVoters() {
+        vouching.observeVoters();
         invalidateVouchingReplies();
     }
 
@@ -147,13 +174,7 @@ public final class QuorumPin {
         if (!group.storage.isPinned() && !lacksAgreement && !isQueryRequested && !isStopping()) {
             return;
         }
-        List<Integer> pinnedIds = getState().getActiveIds();
-        // A partner that is down could not complete the release.
-        if (!pinnedIds.isEmpty()
-                && (hasOutsideRequest || hasReachableVoterOutside(pinnedIds))
-                && listPartners(pinnedIds).stream().allMatch(id -> loop.placement.isRemoved(id) || !isSuspected(id))) {
-            replaceState(getState().withRelease());
-        }
+        startReleaseIfDue();
         finishReleaseIfConfirmed();
         if (loop.nowNanos >= queryNanos) {
             sendQueries();
@@ -169,7 +190,11 @@ public final class QuorumPin {
             return true;
         }
         boolean isUnlisted = !group.getConfiguration().isVoter(senderId);
-        hasOutsideRequest |= type == RaftMessage.APPEND || (type == RaftMessage.VOTE_REQUEST && isUnlisted);
+        hasOutsideRequest |= type == RaftMessage.APPEND
+                || (type == RaftMessage.VOTE_REQUEST
+                        && !group.getConfiguration().isMember(senderId));
+        hasOutsideCandidate |= type == RaftMessage.VOTE_REQUEST
+                && (isUnlisted || group.getConfiguration().exchangedVoters().contains(senderId));
         if (type == RaftMessage.APPEND && isUnlisted) {
             unlistedLeaderExpiryNanos = loop.nowNanos + loop.settings.electionTimeoutNanos();
         }
@@ -194,8 +219,8 @@ public final class QuorumPin {
             invalidateVouchingReplies();
         }
         // A partner that stops can vouch no more. One that releases its pin reaches another voter, unless it knows of
-        // this shutdown.
-        if ((query.isStopping() || (isRelease && !isStopping()))
+        // this shutdown. The release of a suspended pin would only end the vouching that its recovery needs.
+        if ((query.isStopping() || (isRelease && !isStopping() && !isSuspended()))
                 && getState().getActiveIds().contains(senderId)) {
             replaceState(getState().withRelease());
             sendQueries();
@@ -256,6 +281,11 @@ public final class QuorumPin {
         }
     }
 
+    /** Makes {@code nodeId} stop vouching for this replica. The reply has no valid nonce. */
+    void sendRelease(int nodeId) {
+        group.sendMessage(nodeId, new PinQuery(nonce - 1, List.of(), false));
+    }
+
     void pinQuorum(List<Integer> nodeIds) {
         replaceState(PinState.createActive(nodeIds));
         if (!nodeIds.contains(group.getLeaderId())) {
@@ -282,7 +312,7 @@ public final class QuorumPin {
     private void handleProposal(int senderId, PinQuery query) {
         if (hasReachableVoterOutside(query.nodeIds()) && !group.storage.isPinned()) {
             // Only the sender's link has failed. It handles this as a partner's release, whose reply is of no use here.
-            group.sendMessage(senderId, new PinQuery(nonce - 1, List.of(), false));
+            sendRelease(senderId);
             return;
         }
         agreementsByNodeId.put(senderId, new Agreement(query.nodeIds(), query.isStopping(), loop.nowNanos));
@@ -314,6 +344,31 @@ public final class QuorumPin {
         // The partners vouch only after this query.
         sendQueries();
         return false;
+    }
+
+    /**
+     * Until a configuration has committed, a partner may lack it, and could then form no quorum with its new voter. A learner campaigns
+     * whenever a leader is lost. Both delay the release by one election timeout, in which partners that are able to commit do so.
+     */
+    private void startReleaseIfDue() {
+        List<Integer> pinnedIds = getState().getActiveIds();
+        hasOutsideCandidate &= group.getLeaderId() == NO_NODE;
+        // A partner that is down could not complete the release.
+        if (pinnedIds.isEmpty()
+                || !(hasOutsideRequest || hasOutsideCandidate || hasReachableVoterOutside(pinnedIds))
+                || listPartners(pinnedIds).stream().anyMatch(id -> !loop.placement.isRemoved(id) && isSuspected(id))) {
+            releaseDelayStartNanos = NO_TIME;
+            return;
+        }
+        if (releaseDelayStartNanos == NO_TIME) {
+            releaseDelayStartNanos = loop.nowNanos;
+        }
+        if (hasOutsideRequest
+                || !vouching.isMinimalQuorum(pinnedIds)
+                || (hasReachableVoterOutside(pinnedIds) && group.isConfigurationCommitted())
+                || loop.nowNanos - releaseDelayStartNanos >= loop.settings.electionTimeoutNanos()) {
+            replaceState(getState().withRelease());
+        }
     }
 
     /** Returns the only quorum that has remained for an election timeout, or nothing. */
@@ -376,6 +431,21 @@ public final class QuorumPin {
                 || (agreement != null && agreement.isStopping());
     }
 
+    /**
+     * Returns whether a move needs this replica for its quorum while a voter is absent. It can pin only after that move. A learner
+     * waits for a promotion that the leader appended before it learned of the shutdown.
+     */
+    private boolean isNeededByMove() {
+        Configuration configuration = group.getConfiguration();
+        int missingWeight = configuration.getQuorumWeight() - sumReachableWeightOutside(List.of(loop.nodeId));
+        if (configuration.isVoter(loop.nodeId)) {
+            return !configuration.exchangedVoters().isEmpty()
+                    && missingWeight > 0
+                    && missingWeight <= configuration.getWeight(loop.nodeId);
+        }
+        return missingWeight >= 0 && loop.nowNanos - shutdownStartNanos < loop.settings.heartbeatNanos();
+    }
+
     private List<Integer> findQuorumToQuery() {
         return group.storage.isPinned() ? getState().nodeIds() : findMinimalQuorum(0);
     }
@@ -383,16 +453,18 @@ public final class QuorumPin {
     /** Returns the unsuspected voters if they are exactly a quorum, and the others have been absent for {@code minAbsenceNanos}. */
     private List<Integer> findMinimalQuorum(long minAbsenceNanos) {
         Configuration configuration = group.getConfiguration();
-        if (hasUnlistedLeader()
-                || !configuration.isVoter(loop.nodeId)
-                || !configuration.exchangedVoters().isEmpty()) {
+        if (hasUnlistedLeader() || !configuration.isVoter(loop.nodeId)) {
             return List.of();
         }
-        List<Integer> remainingIds = configuration.voters().stream()
+        List<Integer> presentIds = configuration.voters().stream()
                 .filter(id -> id == loop.nodeId || !loop.getPeer(id).isAbsentFor(minAbsenceNanos))
                 .toList();
-        return remainingIds.size() == configuration.voters().size() / 2 + 1
-                        && remainingIds.stream().noneMatch(this::isSuspected)
+        // One exchanged voter completes no quorum without the other.
+        List<Integer> ignoredIds =
+                presentIds.containsAll(configuration.exchangedVoters()) ? List.of() : configuration.exchangedVoters();
+        List<Integer> remainingIds =
+                presentIds.stream().filter(id -> !ignoredIds.contains(id)).toList();
+        return vouching.isMinimalQuorum(remainingIds) && remainingIds.stream().noneMatch(this::isSuspected)
                 ? remainingIds
                 : List.of();
     }
@@ -404,10 +476,18 @@ public final class QuorumPin {
                 : !group.getConfiguration().isVoter(group.getLeaderId());
     }
 
-    /** A new process suspects no peer at first, so the voter must also have answered. */
+    /** One exchanged voter does not count beside a minimal quorum, since it can replace none of its members. */
     private boolean hasReachableVoterOutside(List<Integer> nodeIds) {
-        return group.getConfiguration().voters().stream()
-                .anyMatch(id -> !nodeIds.contains(id) && !isSuspected(id) && loop.peerStatus.getIncarnation(id) != 0);
+        return sumReachableWeightOutside(nodeIds) > (vouching.isMinimalQuorum(nodeIds) ? 1 : 0);
+    }
+
+    /** A new process suspects no peer at first, so a voter must also have answered. */
+    private int sumReachableWeightOutside(List<Integer> nodeIds) {
+        Configuration configuration = group.getConfiguration();
+        return configuration.voters().stream()
+                .filter(id -> !nodeIds.contains(id) && !isSuspected(id) && loop.peerStatus.getIncarnation(id) != 0)
+                .mapToInt(configuration::getWeight)
+                .sum();
     }
 
     private void finishReleaseIfConfirmed() {
@@ -454,6 +534,8 @@ public final class QuorumPin {
     private void replaceState(PinState state) {
         group.storage.writePinState(state);
         hasOutsideRequest = false;
+        hasOutsideCandidate = false;
+        releaseDelayStartNanos = NO_TIME;
         invalidateReplies();
     }
 

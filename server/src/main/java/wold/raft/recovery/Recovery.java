@@ -116,7 +116,12 @@ public final class Recovery {
             adoptTerm();
         }
         for (int nodeId : configuration.getMembers()) {
-            if ((needsOperator ? nodeId != loop.nodeId : isAwaited(nodeId)) && nodeId != group.getLeaderId()) {
+            boolean blocksSkip = blocksSkip(nodeId);
+            if (blocksSkip) {
+                group.quorumPin.sendRelease(nodeId);
+            }
+            if ((needsOperator ? nodeId != loop.nodeId : isAwaited(nodeId) || blocksSkip)
+                    && nodeId != group.getLeaderId()) {
                 sendQuery(nodeId);
             }
         }
@@ -189,17 +194,31 @@ public final class Recovery {
     public void finishAsLeader() {
         writeDiskIdentity();
         group.finishRecovery();
+        if (!vouchingIds.isEmpty()) {
+            // A reply from before the election does not let this replica vouch.
+            group.quorumPin.sendQueries();
+        }
     }
 
     /** The recovery then discards any pin. A quorum includes a partner of each, so those partners do not all vouch. */
     private boolean canSkipMembers() {
+        return hasConfirmingQuorum()
+                && repliesByNodeId.values().stream()
+                        .allMatch(reply -> reply.vouchedPin().isEmpty());
+    }
+
+    /** Returns whether the vouching of {@code nodeId} has not sufficed to adopt a term, and prevents the skip of absent members. */
+    private boolean blocksSkip(int nodeId) {
+        RaftMessage.TermReply reply = repliesByNodeId.get(nodeId);
+        return !hasAdoptedTerm && reply != null && !reply.vouchedPin().isEmpty() && hasConfirmingQuorum();
+    }
+
+    private boolean hasConfirmingQuorum() {
         return confirmedTerm > 0
                 && repliesByNodeId.keySet().stream()
                                 .mapToInt(configuration::getWeight)
                                 .sum()
-                        >= configuration.getQuorumWeight()
-                && repliesByNodeId.values().stream()
-                        .allMatch(reply -> reply.vouchedPin().isEmpty());
+                        >= configuration.getQuorumWeight();
     }
 
     /**

@@ -130,6 +130,11 @@ public final class Progress {
                         >= Math.max(leader.firstIndex, group.getConfiguration().index());
     }
 
+    /** Returns whether the member shuts down, or has a backlog of entries to apply. */
+    public boolean isBusy() {
+        return (flags & RaftMessage.BUSY_FLAG) != 0;
+    }
+
     /** A recovering member has synced nothing that counts. */
     public boolean hasSynced(long index) {
         return quorumIndex >= index;

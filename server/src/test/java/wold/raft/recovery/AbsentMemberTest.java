@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.raft.FakeStorage;
 import wold.raft.RaftSettings;
 import wold.raft.ReplicaStatus.WaitReason;
@@ -67,10 +66,6 @@ class AbsentMemberTest extends OutageFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A joint configuration has no pin, so a voter that reboots in it waits for the voter that is being replaced",
-            withExceptions = AssertionError.class)
     void commitsAfterARebootDuringTheReplacementOfADeadVoter() {
         startOutage();
         cluster.desiredVoters = new int[] {2, 3, 4};
@@ -91,10 +86,6 @@ class AbsentMemberTest extends OutageFixture {
 
     /** Node 2 wins an election with node 4. Node 3 exchanges no vote with that node, so it alone keeps vouching. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "A recovering voter skips an absent member only if no partner vouches for it, and needs all if one does",
-            withExceptions = AssertionError.class)
     void recoversAVoterThatStoppedInAnOutageAfterOneOfTwoAbsentVotersHasReturned() {
         cluster = TestCluster.startCluster(5, 5, 1, RaftSettings.DEFAULT);
         cluster.getNode(4).crash();
@@ -110,6 +101,25 @@ class AbsentMemberTest extends OutageFixture {
         cluster.brokenLinks.clear();
         cluster.getNode(1).start();
         cluster.runFor(PIN_MILLIS);
+
+        assertThat(cluster.getNode(1).getStatus(0).isRecovering()).isFalse();
+    }
+
+    /** Node 2 leads throughout, so it exchanges no vote and keeps vouching. The other partner is absent. */
+    @Test
+    void recoversAVoterForWhichOnlyTheLeaderVouches() {
+        cluster = TestCluster.startCluster(5, 5, 1, RaftSettings.DEFAULT);
+        cluster.getNode(4).crash();
+        cluster.getNode(5).crash();
+        cluster.runUnderLoad(10_000);
+        stopNode(1);
+        cluster.getNode(4).start();
+        cluster.getNode(5).start();
+        cluster.runFor(3_000);
+        cluster.getNode(3).crash();
+        rebootNode(1);
+        assertThat(getGroup(2).quorumPin.getVouchedPin(1)).containsExactly(1, 2, 3);
+        cluster.runFor(10_000);
 
         assertThat(cluster.getNode(1).getStatus(0).isRecovering()).isFalse();
     }
