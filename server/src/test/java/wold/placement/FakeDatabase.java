@@ -44,6 +44,10 @@ final class FakeDatabase implements Database {
     /** The number of further writes that apply and then answer Unknown. */
     int lostReplyCount;
 
+    /** The number of further writes that are refused as by a leader without cluster time. */
+    int staleWriteCount;
+
+    long minArrivalMillis = Long.MIN_VALUE;
     Consumer<List<Row>> onPageRead = _ -> {};
     Predicate<Operation> refusesWrite = _ -> false;
     int scannedRowCount;
@@ -62,7 +66,7 @@ final class FakeDatabase implements Database {
 
     @Override
     public boolean isStaleArrival(long arrivalMillis) {
-        return false;
+        return arrivalMillis < minArrivalMillis;
     }
 
     @Override
@@ -208,6 +212,10 @@ final class FakeDatabase implements Database {
     }
 
     private Result applyOperation(Operation operation) {
+        if (staleWriteCount > 0) {
+            staleWriteCount--;
+            return new Result.Refused(Result.Cause.STALE);
+        }
         if (refusesWrite.test(operation)) {
             return new Result.Refused(Result.Cause.NO_MAJORITY);
         }
