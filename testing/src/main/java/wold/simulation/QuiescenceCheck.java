@@ -38,6 +38,7 @@ final class QuiescenceCheck {
         Scheduler scheduler = cluster.scheduler;
         long startNanos = scheduler.getNanos();
         var timer = new CatchUpTimer(scheduler, cluster.settings);
+        cluster.listLoops().forEach(loop -> loop.getNodeLoop().getRaft().listStatuses().forEach(timer::recordReplica));
         cluster.network.catchUpTimer = timer;
         for (var work = inspector.findUnfinishedWork(); work.isPresent(); work = inspector.findUnfinishedWork()) {
             long elapsedNanos = scheduler.getNanos() - startNanos;
@@ -48,12 +49,8 @@ final class QuiescenceCheck {
                             "timeout after " + elapsedNanos / Scheduler.MILLISECOND + " ms: " + work.get());
                 }
             }
-            for (SimulatedLoop loop : cluster.listLoops()) {
-                RaftHost raft = loop.getNodeLoop().getRaft();
-                raft.listStatuses().forEach(status -> timer.recordReplica(loop.process.machine.getId(), status));
-                if (startNanos >= productionLimitsNanos) {
-                    applyProductionLimits(raft);
-                }
+            if (startNanos >= productionLimitsNanos) {
+                cluster.listLoops().forEach(loop -> applyProductionLimits(loop.getNodeLoop().getRaft()));
             }
             scheduler.runFor(Scheduler.POLL_NANOS);
         }

@@ -72,7 +72,7 @@ public final class SimulatedNetwork {
     /** A second machine with the id of a listed one. Each frame for that id goes to one of the two that its sender reaches. */
     public @Nullable SimulatedMachine duplicateMachine;
 
-    /** Is told of each chunk of a snapshot. */
+    /** Is told of each append, and each chunk of a snapshot. */
     @Nullable
     CatchUpTimer catchUpTimer;
 
@@ -144,7 +144,13 @@ public final class SimulatedNetwork {
                     && lastType == RaftMessage.SNAPSHOT_CHUNK
                     && RaftMessage.readFrom(lastType, cursor.wrapBody(new ByteReader(frame)))
                             instanceof RaftMessage.SnapshotChunk chunk) {
-                catchUpTimer.recordChunk(receiver.getId(), cursor.getAddress(), chunk, process.catchUpWindowBytes);
+                catchUpTimer.recordChunk(receiver.getId(), cursor.getAddress(), chunk, process.raftSettings);
+            } else if (catchUpTimer != null && lastType == RaftMessage.APPEND) {
+                catchUpTimer.recordAppend(
+                        receiver.getId(),
+                        cursor.getAddress(),
+                        cursor.wrapBody(new ByteReader(frame)),
+                        process.raftSettings);
             }
             long delayNanos = MessageFilter.PASS;
             for (int index = 0; index < filters.size() && delayNanos == MessageFilter.PASS; index++) {

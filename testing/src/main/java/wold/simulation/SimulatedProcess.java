@@ -18,6 +18,7 @@ import wold.gateway.log.PendingLineCounter;
 import wold.node.Node;
 import wold.node.NodeEnvironment;
 import wold.node.NodeSettings;
+import wold.raft.RaftSettings;
 import wold.runtime.LoopContext;
 import wold.runtime.StorageException;
 import wold.storage.environment.ClusterIdFile;
@@ -45,7 +46,7 @@ public final class SimulatedProcess {
     /** For each unanswered client call, what its client does when the connection breaks. */
     final Set<Runnable> openCalls = new LinkedHashSet<>();
 
-    int catchUpWindowBytes;
+    RaftSettings raftSettings = RaftSettings.DEFAULT;
 
     private final Scheduler scheduler;
 
@@ -97,7 +98,7 @@ public final class SimulatedProcess {
         var environment = new NodeEnvironment(
                 contexts, cluster.network.createEndpoint(this, knownPeers), storage, machine.witness);
         NodeSettings settings = machine.adjustSettings.apply(cluster.settings.drawNodeSettings(scheduler));
-        catchUpWindowBytes = settings.raft().catchUpWindowBytes();
+        raftSettings = settings.raft();
         scheduler.printTrace(() -> machine + " loopCount=" + loopCount + " " + settings.storage() + settings.raft());
         runTask(() -> {
             machine.sealMarker();

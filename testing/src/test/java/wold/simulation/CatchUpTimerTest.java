@@ -39,9 +39,24 @@ class CatchUpTimerTest {
         assertThat(timer.getElapsedNanos()).isEqualTo(80 * SECOND);
     }
 
+    @Test
+    void countsTheTimeOfAnUnusedPartOfTheWindow() {
+        var timer = new CatchUpTimer(scheduler, smallSettings);
+        sendSnapshot(timer, 150 * MILLISECOND, 4);
+        assertThat(timer.getElapsedNanos()).isGreaterThan(60 * SECOND);
+    }
+
     private void sendSnapshot(CatchUpTimer timer, long intervalNanos) {
+        sendSnapshot(timer, intervalNanos, 1);
+    }
+
+    private void sendSnapshot(CatchUpTimer timer, long intervalNanos, int windowChunks) {
         for (int sequence = 0; sequence < 1_000; sequence++) {
-            timer.recordChunk(1, 0, new RaftMessage.SnapshotChunk(1, 1, 1, 1, sequence, false, new byte[256]), 1024);
+            timer.recordChunk(
+                    1,
+                    0,
+                    new RaftMessage.SnapshotChunk(1, 1, 1, 1, sequence, false, new byte[256]),
+                    QuiescenceCheckTest.createLimits(4 << 10, 1024, windowChunks));
             scheduler.runFor(intervalNanos);
         }
     }

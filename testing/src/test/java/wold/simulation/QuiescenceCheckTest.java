@@ -16,7 +16,7 @@ import wold.raft.RaftSettings;
 
 /** A replica needs a snapshot of about 2,000 rows, and gets one row per round trip. */
 class QuiescenceCheckTest {
-    private final Simulation simulation = createLaggingCluster();
+    private final Simulation simulation = createLaggingCluster(createLimits(4 << 10, 1 << 10, 1), 100, 20);
     private final QuiescenceCheck check = simulation.quiescence;
     private final long startNanos = simulation.scheduler.getNanos();
 
@@ -51,7 +51,7 @@ class QuiescenceCheckTest {
         assertThatThrownBy(check::waitUntilQuiescent).hasMessageStartingWith("timeout after 600");
     }
 
-    private static Simulation createLaggingCluster() {
+    static Simulation createLaggingCluster(RaftSettings limits, int transactionCount, int rowsPerTransaction) {
         SimulationSettings standard = SimulationSettings.createStandard(1, 1, 1, 1);
         var simulation = new Simulation(
                 new Scheduler(1, null),
@@ -69,13 +69,13 @@ class QuiescenceCheckTest {
                         standard.transaction(),
                         standard.forwarding(),
                         standard.replacementDelayNanos()));
-        simulation.cluster.machines.forEach(machine -> machine.adjustSettings = QuiescenceCheckTest::limitTransfers);
+        simulation.cluster.machines.forEach(machine -> machine.adjustSettings = settings -> limitTransfers(settings, limits));
         TableDefinition table = simulation.startCluster();
         Runnable reconnectSite = simulation.cluster.isolateSite(Scenario.SITE_C);
         var requestIds = new AtomicLong();
-        for (int batch = 0; batch < 100; batch++) {
+        for (int batch = 0; batch < transactionCount; batch++) {
             String partition = "item-" + batch;
-            List<Mutation> mutations = IntStream.range(0, 20)
+            List<Mutation> mutations = IntStream.range(0, rowsPerTransaction)
                     .mapToObj(index -> simulation.client.model.addKey(table, partition, index))
                     .map(Scenario::createAppend)
                     .toList();
@@ -86,26 +86,31 @@ class QuiescenceCheckTest {
         return simulation;
     }
 
-    private static NodeSettings limitTransfers(NodeSettings settings) {
-        RaftSettings raft = RaftSettings.DEFAULT;
+    private static NodeSettings limitTransfers(NodeSettings settings, RaftSettings limits) {
         return new NodeSettings(
                 settings.transport(),
                 settings.forwarding(),
                 settings.storage(),
-                new RaftSettings(
-                        raft.lazyDelayNanos(),
-                        raft.applyIntervalNanos(),
-                        raft.retryNanos(),
-                        raft.heartbeatNanos(),
-                        raft.electionTimeoutNanos(),
-                        /* maxLogBytes= */ 4 << 10,
-                        raft.maxUncommittedBytes(),
-                        raft.maxAppendBytes(),
-                        /* catchUpWindowBytes= */ 1 << 10,
-                        /* snapshotChunkBytes= */ 1,
-                        /* snapshotWindowChunks= */ 1,
-                        raft.maxSnapshotCount()),
+                limits,
                 settings.transaction(),
                 settings.placement());
+    }
+
+    /** Each append has one entry, and each chunk one row. */
+    static RaftSettings createLimits(int maxLogBytes, int windowBytes, int windowChunks) {
+        RaftSettings raft = RaftSettings.DEFAULT;
+        return new RaftSettings(
+                raft.lazyDelayNanos(),
+                raft.applyIntervalNanos(),
+                raft.retryNanos(),
+                raft.heartbeatNanos(),
+                raft.electionTimeoutNanos(),
+                maxLogBytes,
+                raft.maxUncommittedBytes(),
+                /* maxAppendBytes= */ 8,
+                windowBytes,
+                /* snapshotChunkBytes= */ 1,
+                windowChunks,
+                raft.maxSnapshotCount());
     }
 }
