@@ -10,8 +10,8 @@ public sealed interface Outcome {
     record Committed() implements Outcome {}
 
     /**
-     * Nothing was applied, because a condition was false, an update was invalid for the stored item, or the key was
-     * cancelled. Calls with the same key repeat this outcome for as long as its idempotency item exists.
+     * Nothing was applied, because a condition was false, a unique index had a duplicate, an update was invalid for the
+     * stored item, or the key was cancelled. Calls with the same key repeat this outcome for as long as its idempotency item exists.
      *
      * @param reasons one for each of the caller's items, in order; after a cancellation every code is {@code None}
      */
