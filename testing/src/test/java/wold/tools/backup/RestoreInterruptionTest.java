@@ -431,6 +431,18 @@ class RestoreInterruptionTest extends BackupTestBase {
         assertThat(listTables()).noneMatch(name -> name.startsWith(key) && name.contains(".restoring"));
     }
 
+    /** That run exits with status 1 after its publication, so its caller repeats it. */
+    @Test
+    void revertsNoWriteWhenItRepeatsARunThatCouldNotRecordItsCompletion() throws IOException {
+        String options = interruptReplacement(
+                "repeated_completion", (operation, body) -> operation.equals("PutItem") && body.contains("\"completion/"));
+        client.callCluster("PutItem", Map.of("TableName", "repeated_completion_a", "Item", LAST_KEY));
+
+        runRestore(directory.resolve("backup"), options).requireSuccess();
+
+        assertThat(scanTable("repeated_completion_a")).hasSize(2);
+    }
+
     /** Restores {@code prefix}_a and {@code prefix}_b with one item each, without the deletion of the states, and returns the options of that command. */
     private String interruptReplacement(String prefix, BiPredicate<String, String> isRefused) throws IOException {
         importTable(prefix + "_source", createItems(1));
@@ -443,8 +455,8 @@ class RestoreInterruptionTest extends BackupTestBase {
                 options,
                 (operation, body) ->
                         InterceptingProxy.refuseIf(operation.equals("DeleteTable") || isRefused.test(operation, body)));
-        if (prefix.equals("completion")) {
-            assertThat(run.requireFailure()).doesNotContain("Restored");
+        if (prefix.endsWith("completion")) {
+            assertThat(run.requireFailure()).contains("AccessDeniedException").doesNotContain("Restored");
         } else {
             assertThat(run.requireSuccess()).contains("its cleanup failed");
         }
