@@ -129,6 +129,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [checks-of-0.5.0](checks-of-0.5.0.md): The cost of the fixes, the upgrade, and what model testers found in the fixes.
 - [time-breakdown](time-breakdown.md): Latency, CPU time and waits of each site at 100,000/s on one machine, beside their limits.
 - [changed-tests-of-0.5.0](changed-tests-of-0.5.0.md): A second model's reading of every changed test.
+- [promises-of-0.5.0](promises-of-0.5.0.md): The weak or contradictory statements of 0.4.0, and what became of each.
 - [checks-of-0.4.0](checks-of-0.4.0.md): The comparison with 0.3.0, the reproduction scripts, and what independent model testers found.
 - [stream-and-rights-checks](stream-and-rights-checks.md): A model tester's checks of streams under faults, limited keys and the access log.
 - [manual-trial](manual-trial.md): A model deployed, restored and upgraded a cluster by the manual alone.

@@ -21,6 +21,7 @@ and six adapted reproduction scripts. A seventh was not kept. All 114 mutations 
 | `StreamClockTest.findsAWallTimeWhileAClockIsBehind` | Its expected failure passes, and left the README | **Was weaker:** records from before `finalize` are still skipped after it. Repaired: an expected failure in `WallTimeSearchTest`, which passes without the clock's step |
 | `AccessLogCrashTest` | N4's expected failure passes for a kill, and remains for a power loss | **Was weaker** only in that it no longer checked the reads' status. Repaired |
 | `RestoreInterruptionTest.interruptReplacement` | Expects status 0 | **Was weaker** only in that nothing showed the injected failure. Repaired: it requires the warning |
+| The same, in 025cc463; read by a third model | Expects status 1 and no result line if the completion is not recorded | Follows the product's change, and fails without it (run). **Was weaker** only in that any failure passed, and nothing showed that the caller's repetition is safe. Repaired: it requires the injected error, and `revertsNoWriteWhenItRepeatsARunThatCouldNotRecordItsCompletion` shows that |
 
 ## Follows an intended change of the product
 
@@ -88,7 +89,7 @@ and six adapted reproduction scripts. A seventh was not kept. All 114 mutations 
 
 | item | strict again? |
 | --- | --- |
-| 1. `waitUntilQuiescent` | **Partly.** The timeout no longer restarts, and repeated or stalled transfers fail. Under small limits it still stops during a first transfer, without a total limit and for all other work too. So it accepts the two slow snapshots that b4b46fe8 rejected. Since this reading, such a seed must also [meet the plain 60 s in a replay](bugs/simulator-errors-and-weak-checks.md) |
+| 1. `waitUntilQuiescent` | Yes, except for the time that a seed's own transfer limits force, for which [the plain 60 s are wrong](bugs/simulator-errors-and-weak-checks.md#the-timeout-of-quiescence). A third model found that the allowance still excused a sender that used a fraction of its window, and corrected that |
 | 2. `BusyRangeReadTest` | Yes |
 | 3. `StatusPageTest` | Yes, as on f33c1e6 |
 | 4. `MonitoringClusterTest` | Yes |
@@ -98,6 +99,17 @@ and six adapted reproduction scripts. A seventh was not kept. All 114 mutations 
 | 8. `NodeLimitTest` | Yes |
 | 9. `SplitTest` | Yes; `SPLIT_RECHECKS_PLAIN_WRITE` is detected |
 | 10. Regression seeds | Yes; both mutations are detected. The second bug's code is gone, so its scenario tests the current rule |
+
+A third model confirmed items 2 to 4 and 8 in the diffs, and that the mutations of items 6, 7, 9 and 10 are listed. It also read the tests of the gaps in coverage, for which the table above has the verdict *stricter*:
+
+| gap | test |
+| --- | --- |
+| A key rotation never met an ordered split, nor an index unequal ranges | `SeededSimulationTest` requires an ordered split with a rotation, and each pair of wrong ranges, split, rotation, index read and stream, in one seed |
+| The seeds required no event of those features | The same |
+| `./wold check` passed without a split, a global index read or the end of a backfill, and CI ran no random schedule | `CheckCommandTest.splitsAShardAndReadsAGlobalIndexInOneRandomEpisode`. The command fails without them |
+| CI ran no mutation of 0.4.0 | `MutationTest` runs five: timestamps, an index, two of splits, and a stream |
+
+Still, no random seed has an archive or striped links, and `./wold check` checks no streams, timestamps or undeletions. Scripted tests cover those.
 
 ## Promises and known issues
 

@@ -13,11 +13,6 @@
 The first correction of the probe paused the clients' writes from the reboot until the first commit, so none raced the recovery. A review found that.
 Nothing checks that a transaction on all keys wins under contention, which is not promised.
 
-A plain timeout of 60 s is not possible for the slow snapshot: 1 MB in chunks of 256 bytes takes minutes, whatever the node does. Raising the small limits was rejected, because slow transfers have found bugs.
-The earlier rule restarted the whole timeout whenever any lag had fallen by a quarter.
-The allowance alone had no total limit, and also excused work that the transfer did not delay. The replay closes both gaps (`QuiescenceCheckTest`), and scripted scenarios get no allowance.
-The coverage count `quiescence.replayedWithProductionLimits` shows how many seeds needed it.
-
 | check | it accepted | it now requires | seen to fail under |
 | --- | --- | --- | --- |
 | A rejection for an index | Any, as an unknown outcome | An index that is newer than the request's map. The send applies nothing | Random rejections; `HistoryCheckerTest` |
@@ -30,3 +25,20 @@ The coverage count `quiescence.replayedWithProductionLimits` shows how many seed
 | `./wold check` | No split and no index read | Both, and the end of every split and backfill | |
 
 **Cost.** CI runs five more mutations and one episode of the random schedule.
+
+## The timeout of quiescence
+
+0.3.0 required all work to end within 60 s. 0.4.0 restarted that timeout whenever any lag had fallen by a quarter.
+
+**The plain rule rejects correct nodes.** A sender may have only its window of chunks in flight, and a seed can draw one chunk of 256 bytes. Seed 10,085,865 of b4b46fe8 sends one snapshot of 1,527 chunks, two in each round trip of 71.6 ms.
+The network alone takes 55 s, and with the disks it ends after 76 s, without a stall or a repetition. A window of one chunk would need 109 s in any implementation. `QuiescenceCheckTest` has such a transfer.
+Raising the small limits was rejected, because slow transfers have found bugs.
+
+**The rule now.** Scripted scenarios have the plain 60 s. A seed may exceed them only if both of these hold; the coverage count `quiescence.replayedWithProductionLimits` shows how many did:
+
+- `CatchUpTimer` counts at most 60 s. It excludes one round trip and 80 ms for each full window of a first transfer. For that seed it counts 0.1 s.
+- A replay with production's transfer limits meets the plain 60 s, so the allowance excuses no other work.
+
+**A failed attempt.** The timer first excluded a round trip for each chunk, and for each growth of a log, whatever the window. That excused a slow sender, like [the one](../catch-up.md#the-rate-depended-on-the-tick-interval) that the plain rule had found.
+With a sender's rate cut to a sixteenth, that timer counted 0.4 s of one wait of 15.3 s, and the present one 8.7 s. `SlowLogTransferTest` and `CatchUpTimerTest` require such a transfer to fail.
+Seeds 1 to 600 pass with every window forced to at most 1.5 KiB and every chunk to at most 1 KiB; their longest wait took 51 s, of which the timer counted 3.6 s.

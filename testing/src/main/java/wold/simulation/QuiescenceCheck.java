@@ -38,7 +38,8 @@ final class QuiescenceCheck {
         Scheduler scheduler = cluster.scheduler;
         long startNanos = scheduler.getNanos();
         var timer = new CatchUpTimer(scheduler, cluster.settings);
-        cluster.listLoops().forEach(loop -> loop.getNodeLoop().getRaft().listStatuses().forEach(timer::recordReplica));
+        cluster.listLoops()
+                .forEach(loop -> loop.getNodeLoop().getRaft().listStatuses().forEach(timer::recordReplica));
         cluster.network.catchUpTimer = timer;
         for (var work = inspector.findUnfinishedWork(); work.isPresent(); work = inspector.findUnfinishedWork()) {
             long elapsedNanos = scheduler.getNanos() - startNanos;
@@ -50,7 +51,9 @@ final class QuiescenceCheck {
                 }
             }
             if (startNanos >= productionLimitsNanos) {
-                cluster.listLoops().forEach(loop -> applyProductionLimits(loop.getNodeLoop().getRaft()));
+                cluster.listLoops()
+                        .forEach(
+                                loop -> applyProductionLimits(loop.getNodeLoop().getRaft()));
             }
             scheduler.runFor(Scheduler.POLL_NANOS);
         }

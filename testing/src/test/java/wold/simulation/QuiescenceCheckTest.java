@@ -69,7 +69,8 @@ class QuiescenceCheckTest {
                         standard.transaction(),
                         standard.forwarding(),
                         standard.replacementDelayNanos()));
-        simulation.cluster.machines.forEach(machine -> machine.adjustSettings = settings -> limitTransfers(settings, limits));
+        simulation.cluster.machines.forEach(
+                machine -> machine.adjustSettings = settings -> limitTransfers(settings, limits));
         TableDefinition table = simulation.startCluster();
         Runnable reconnectSite = simulation.cluster.isolateSite(Scenario.SITE_C);
         var requestIds = new AtomicLong();

@@ -26,7 +26,11 @@ class SlowLogTransferTest {
     /** The check is told of a window that is 16 times the senders' actual one. */
     @Test
     void failsForATransferThatUsesAPartOfItsWindow() {
-        simulation.cluster.listLoops().forEach(loop -> loop.process.raftSettings = QuiescenceCheckTest.createLimits(MAX_LOG_BYTES, 16 * WINDOW_BYTES, 1));
+        simulation
+                .cluster
+                .listLoops()
+                .forEach(loop -> loop.process.raftSettings =
+                        QuiescenceCheckTest.createLimits(MAX_LOG_BYTES, 16 * WINDOW_BYTES, 1));
         check.allowsSlowTransfers = true;
 
         assertThatThrownBy(check::waitUntilQuiescent).hasMessageStartingWith("timeout after");

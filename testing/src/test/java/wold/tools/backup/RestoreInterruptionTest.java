@@ -435,7 +435,8 @@ class RestoreInterruptionTest extends BackupTestBase {
     @Test
     void revertsNoWriteWhenItRepeatsARunThatCouldNotRecordItsCompletion() throws IOException {
         String options = interruptReplacement(
-                "repeated_completion", (operation, body) -> operation.equals("PutItem") && body.contains("\"completion/"));
+                "repeated_completion",
+                (operation, body) -> operation.equals("PutItem") && body.contains("\"completion/"));
         client.callCluster("PutItem", Map.of("TableName", "repeated_completion_a", "Item", LAST_KEY));
 
         runRestore(directory.resolve("backup"), options).requireSuccess();
