@@ -134,7 +134,7 @@ public final class GatewayFixture implements Clock {
                 settings,
                 new HttpMemory(httpBytes, 1),
                 (lines, _) -> accessLog.append(new String(lines, UTF_8)),
-                new PendingLineCounter(MemorySegment.ofArray(new long[1])));
+                new PendingLineCounter(PendingLineCounter.markComplete(MemorySegment.ofArray(new long[2]))));
     }
 
     Reply call(String operation, String singleQuotedBody) {

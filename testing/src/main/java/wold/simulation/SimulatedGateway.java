@@ -1,5 +1,6 @@
 package wold.simulation;
 
+import wold.gateway.GatewayStatistics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,10 @@ public final class SimulatedGateway {
 
     Optional<SimulatedSocket> findIdleSocket() {
         return sockets.stream().filter(SimulatedSocket::isIdle).findFirst();
+    }
+
+    public GatewayStatistics getStatistics() {
+        return gateway.getStatistics();
     }
 
     public SimulatedSocket openSocket() {

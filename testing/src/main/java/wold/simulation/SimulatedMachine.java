@@ -1,5 +1,6 @@
 package wold.simulation;
 
+import wold.gateway.log.PendingLineCounter;
 import static wold.simulation.Scheduler.MICROSECOND;
 
 import java.lang.foreign.MemorySegment;
@@ -23,7 +24,7 @@ public final class SimulatedMachine {
     public final int site;
     public final SimulatedDisk disk;
     final Marker marker = new VolatileMarker();
-    final MemorySegment pendingLineMemory = MemorySegment.ofArray(new long[1]);
+    final MemorySegment pendingLineMemory = PendingLineCounter.markComplete(MemorySegment.ofArray(new long[2]));
 
     public CommitWitness witness;
     public long maxDiskLatencyNanos = NORMAL_DISK_NANOS;

@@ -1,5 +1,6 @@
 package wold.gateway.log;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -35,6 +36,7 @@ public final class AccessLog {
     private static final SerializedString OUTCOME = new SerializedString("outcome");
     private static final SerializedString DURATION_US = new SerializedString("duration_us");
     private static final SerializedString DROPPED_LINES = new SerializedString("dropped_lines");
+    private static final SerializedString GAP = new SerializedString("gap");
     private static final SerializedString TIME = new SerializedString("time");
     private static final SerializedString KEY = new SerializedString("key");
     private static final SerializedString OPERATION = new SerializedString("operation");
@@ -49,6 +51,7 @@ public final class AccessLog {
     private final int[] denialCounts = new int[Denial.values().length];
     private final AtomicLong droppedTotal = new AtomicLong();
     private final AtomicLong unreportedDropCount = new AtomicLong();
+    private final AtomicBoolean hasUnreportedGap = new AtomicBoolean();
     private int batchLineCount;
     private long batchStartNanos;
     private long secondStartNanos;
@@ -68,12 +71,14 @@ public final class AccessLog {
     }
 
     public interface WriteCallback {
+        /** {@code isStored} means that the lines survive a power loss. */
         void completeWrite(boolean isStored);
     }
 
     public AccessLog(Clock clock, Sink sink, PendingLineCounter pendingLines) {
         this.pendingLines = pendingLines;
-        unreportedDropCount.set(pendingLines.takeInheritedCount());
+        countDrops(pendingLines.takeInheritedCount());
+        hasUnreportedGap.set(pendingLines.takeInheritedGap());
         this.clock = clock;
         this.sink = sink;
         batchStartNanos = clock.getNanos();
@@ -126,7 +131,7 @@ public final class AccessLog {
         json.writeEndObject().writeRaw('\n');
         batchLineCount++;
         if (batch.size() >= BATCH_BYTES) {
-            flushBatch(0);
+            flushBatch(0, false);
         }
     }
 
@@ -139,7 +144,7 @@ public final class AccessLog {
             reportDrops();
         }
         if (batchLineCount > 0 && nowNanos - batchStartNanos >= BATCH_NANOS) {
-            flushBatch(0);
+            flushBatch(0, false);
         }
     }
 
@@ -149,25 +154,31 @@ public final class AccessLog {
 
     private void reportDrops() {
         long dropCount = unreportedDropCount.getAndSet(0);
-        if (dropCount > 0) {
+        boolean hasGap = hasUnreportedGap.getAndSet(false);
+        if (dropCount > 0 || hasGap) {
             beginLine();
-            json.writeName(DROPPED_LINES)
-                    .writeNumber(dropCount)
-                    .writeEndObject()
-                    .writeRaw('\n');
-            flushBatch(dropCount);
+            json.writeName(DROPPED_LINES).writeNumber(dropCount);
+            if (hasGap) {
+                json.writeName(GAP).writeBoolean(true);
+            }
+            json.writeEndObject().writeRaw('\n');
+            flushBatch(dropCount, hasGap);
         }
     }
 
-    private void flushBatch(long reportedDropCount) {
+    private void flushBatch(long reportedDropCount, boolean reportsGap) {
         json.flush();
         int lineCount = batchLineCount;
         sink.writeLines(batch.toByteArray(), isStored -> {
             if (isStored) {
                 pendingLines.addLines(-lineCount - reportedDropCount);
+                if (reportsGap) {
+                    pendingLines.recordGapReport();
+                }
             } else {
                 countDrops(lineCount);
                 unreportedDropCount.addAndGet(reportedDropCount);
+                hasUnreportedGap.compareAndSet(false, reportsGap);
             }
         });
         batch.reset();
@@ -175,7 +186,7 @@ public final class AccessLog {
         batchStartNanos = clock.getNanos();
     }
 
-    private void countDrops(int lineCount) {
+    private void countDrops(long lineCount) {
         droppedTotal.addAndGet(lineCount);
         unreportedDropCount.addAndGet(lineCount);
     }

@@ -1,5 +1,13 @@
 package wold.node.monitoring;
 
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -22,7 +30,7 @@ import wold.node.StartupException;
 import wold.storage.file.Directories;
 import wold.storage.file.MappedFiles;
 
-/** Writes a node's access log to rotating files, on its own thread. A slow or full disk drops lines, and delays no request. */
+/** Writes a node's access log to rotating files and syncs them, on its own thread. A slow or full disk drops lines, and delays no request. */
 public final class AccessLogFiles implements AccessLog.Sink {
     private static final Logger LOG = LoggerFactory.getLogger(AccessLogFiles.class);
     private static final int FILE_COUNT = 8;
@@ -31,13 +39,19 @@ public final class AccessLogFiles implements AccessLog.Sink {
     private final BlockingQueue<Batch> batches = new ArrayBlockingQueue<>(MAX_QUEUED_BATCHES);
     private final Path directory;
     private final long maxBytes;
+    private final boolean isNew;
     private FileHandler handler;
     private boolean hasFailed;
+    private boolean hasSyncFailed;
+    private boolean mayEndWithinLine;
+
+    /** The number of files that were opened since the last sync. Each may have renamed the earlier ones. */
+    private int openedFileCount;
 
     private record Batch(byte[] lines, AccessLog.WriteCallback callback) {}
 
     /** The JDK's handler leaves a file open if its last flush fails. */
-    private static final class ClosingFileHandler extends FileHandler {
+    private final class ClosingFileHandler extends FileHandler {
         private @Nullable OutputStream output;
 
         ClosingFileHandler(String pattern, long maxFileBytes) throws IOException {
@@ -49,6 +63,7 @@ public final class AccessLogFiles implements AccessLog.Sink {
             super.setOutputStream(newOutput);
             closeOutput();
             output = newOutput;
+            openedFileCount++;
         }
 
         @Override
@@ -69,7 +84,23 @@ public final class AccessLogFiles implements AccessLog.Sink {
     private AccessLogFiles(Path directory, long maxBytes) throws IOException {
         this.directory = directory;
         this.maxBytes = maxBytes;
+        isNew = IntStream.range(0, FILE_COUNT).mapToObj(this::getFile).allMatch(Files::notExists);
         handler = openHandler();
+        mayEndWithinLine = endsWithinLine(getFile(0));
+        // The next start must find a file, or it would report no gap.
+        Directories.syncDirectory(directory);
+    }
+
+    /** A kill or a power loss can interrupt a write. */
+    private static boolean endsWithinLine(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer lastByte = ByteBuffer.allocate(1);
+            return channel.size() > 0 && channel.read(lastByte, channel.size() - 1) == 1 && lastByte.get(0) != '\n';
+        }
+    }
+
+    private Path getFile(int fileIndex) {
+        return directory.resolve("access-" + fileIndex + ".jsonl");
     }
 
     public static AccessLogFiles startWriter(Path directory, long maxBytes) {
@@ -82,9 +113,10 @@ public final class AccessLogFiles implements AccessLog.Sink {
         }
     }
 
-    public static PendingLineCounter openCounter(Path file) {
+    public PendingLineCounter openCounter(Path file) {
         try {
-            return new PendingLineCounter(MappedFiles.mapFile(file, PendingLineCounter.BYTES, Arena.ofAuto()));
+            MemorySegment memory = MappedFiles.mapFile(file, PendingLineCounter.BYTES, Arena.ofAuto());
+            return new PendingLineCounter(isNew ? PendingLineCounter.markComplete(memory) : memory);
         } catch (IOException exception) {
             throw new StartupException("cannot map file=" + file + " in marker_directory: " + exception, exception);
         }
@@ -100,14 +132,52 @@ public final class AccessLogFiles implements AccessLog.Sink {
     private void writeBatches() {
         try {
             while (true) {
-                writeBatch(batches.take());
+                // The batches that have queued during one sync share the next.
+                List<AccessLog.WriteCallback> unsyncedCallbacks = new ArrayList<>();
+                Batch batch = batches.take();
+                for (int count = 1; batch != null; count++) {
+                    if (writeBatch(batch)) {
+                        unsyncedCallbacks.add(batch.callback());
+                    } else {
+                        batch.callback().completeWrite(false);
+                    }
+                    batch = count < MAX_QUEUED_BATCHES ? batches.poll() : null;
+                }
+                boolean isSynced = !unsyncedCallbacks.isEmpty() && syncFiles();
+                unsyncedCallbacks.forEach(callback -> callback.completeWrite(isSynced));
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private void writeBatch(Batch batch) {
+    /** Returns whether it has succeeded. A file that the operator has moved away is the operator's to sync. */
+    private boolean syncFiles() {
+        try {
+            for (int fileIndex = 0; fileIndex <= Math.min(openedFileCount, FILE_COUNT - 1); fileIndex++) {
+                try (FileChannel channel = FileChannel.open(getFile(fileIndex))) {
+                    channel.force(false);
+                } catch (NoSuchFileException _) {
+                    // It was moved, or no rotation has created it.
+                }
+            }
+            if (openedFileCount > 0) {
+                Directories.syncDirectory(directory);
+            }
+            openedFileCount = 0;
+            hasSyncFailed = false;
+            return true;
+        } catch (IOException exception) {
+            if (!hasSyncFailed) {
+                LOG.warn("counting lines as dropped, because a sync in access_log_directory={} failed: {}", directory, exception.toString());
+            }
+            hasSyncFailed = true;
+            return false;
+        }
+    }
+
+    /** Returns whether it has succeeded. */
+    private boolean writeBatch(Batch batch) {
         boolean hadFailed = hasFailed;
         String text = new String(batch.lines(), StandardCharsets.US_ASCII);
         try {
@@ -116,15 +186,15 @@ public final class AccessLogFiles implements AccessLog.Sink {
                 handler = openHandler();
                 hasFailed = false;
             }
-            // The failed write may have left an incomplete line.
-            handler.publish(new LogRecord(Level.INFO, hadFailed ? "\n" + text : text));
+            handler.publish(new LogRecord(Level.INFO, mayEndWithinLine ? "\n" + text : text));
         } catch (IOException _) {
             // The first failure was reported.
         }
-        batch.callback().completeWrite(!hasFailed);
+        mayEndWithinLine = hasFailed;
         if (hasFailed && !hadFailed) {
             LOG.warn("dropping lines, because a write to access_log_directory={} failed", directory);
         }
+        return !hasFailed;
     }
 
     private FileHandler openHandler() throws IOException {

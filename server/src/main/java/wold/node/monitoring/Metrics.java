@@ -75,7 +75,7 @@ public final class Metrics {
                         "throttled", snapshot.sumGateways(GatewayStatistics::throttledTotal)));
         addCounter(
                 "access_log_dropped_lines",
-                "Lines that the access log lacks because of its rate limit or its disk",
+                "Lines that the access log lacks because of its rate limit, its disk or a kill",
                 snapshot.sumGateways(GatewayStatistics::droppedLogLineTotal));
         addCounters(
                 "refusals",

@@ -1,5 +1,11 @@
 package wold.node.monitoring;
 
+import wold.runtime.ManualClock;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +73,51 @@ class AccessLogFilesTest {
         assertThat(RecordingFile.readAllEvents(recordingFile))
                 .extracting(event -> event.getString("path"))
                 .contains(directory.toString(), directory.resolve("node").toString());
+    }
+
+    @Test
+    void syncsARotatedFileBeforeItConfirmsItsLines() throws Exception {
+        var files = AccessLogFiles.startWriter(directory, 80);
+        assertThat(writeAndWait(files, "first\n")).isTrue();
+        Path recordingFile = directory.resolve("syncs.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            assertThat(writeAndWait(files, "fills the file\n")).isTrue();
+            recording.dump(recordingFile);
+        }
+
+        assertThat(RecordingFile.readAllEvents(recordingFile))
+                .extracting(event -> Path.of(event.getString("path")))
+                .contains(directory.resolve("access-0.jsonl"), directory.resolve("access-1.jsonl"), directory);
+    }
+
+    /** The counter's file is absent, as after a reboot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAGapOnItsOwnLineUnlessTheLogIsNew(boolean isNew) throws Exception {
+        Path file = directory.resolve("access-0.jsonl");
+        if (!isNew) {
+            Files.writeString(file, "{\"time\":\"20");
+        }
+        var files = AccessLogFiles.startWriter(directory, 1 << 20);
+        var clock = new ManualClock();
+        var log = new AccessLog(clock, files, files.openCounter(directory.resolve("counter")));
+
+        clock.nowNanos += TimeUnit.SECONDS.toNanos(1);
+        log.tick();
+        assertThat(writeAndWait(files, "last\n")).isTrue();
+
+        assertThat(Files.readAllLines(file))
+                .map(line -> line.replaceFirst("^\\{\"time\":\"[^\"]*\",", ""))
+                .isEqualTo(
+                        isNew ? List.of("last") : List.of("{\"time\":\"20", "\"dropped_lines\":0,\"gap\":true}", "last"));
+    }
+
+    private static boolean writeAndWait(AccessLogFiles files, String text) {
+        var isStored = new CompletableFuture<Boolean>();
+        files.writeLines(text.getBytes(US_ASCII), isStored::complete);
+        return isStored.join();
     }
 
     private static AccessLog.WriteCallback countDrops(CountDownLatch dropped) {

@@ -82,16 +82,42 @@ class AccessLogCrashTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N4: a power loss also takes the count of the lines that are not on the disk",
-            withExceptions = AssertionError.class)
-    void logsOrCountsARequestThatWasAnsweredBeforeAPowerLoss() {
+    void reportsOneGapForTheLinesThatAPowerLossTakes() {
         answerTwoReads();
 
         gateway.cutPower(SECOND);
         startGateway();
+        assertThat(storedLines).map(line -> line.has("gap")).containsExactly(false, true);
 
-        assertThat(countStoredAndDroppedLines()).isEqualTo(2);
+        restartGateway();
+        assertThat(storedLines).hasSize(2);
+    }
+
+    @Test
+    void keepsAGapThroughAFullDiskAndAKill() {
+        isDiskFull = true;
+        gateway.cutPower(SECOND);
+        startGateway();
+        restartGateway();
+
+        isDiskFull = false;
+        scenario.scheduler.runFor(3 * SECOND);
+
+        assertThat(storedLines).singleElement().matches(line -> line.has("gap"));
+    }
+
+    @Test
+    void addsTheInheritedCountToTheMetric() {
+        answerTwoReads();
+
+        restartGateway();
+
+        assertThat(gateway.getProcess().loops.stream()
+                        .mapToLong(loop -> loop.getGateway().getStatistics().droppedLogLineTotal())
+                        .sum())
+                .isPositive()
+                .isEqualTo(countDroppedLines());
+        assertThat(storedLines).noneMatch(line -> line.has("gap"));
     }
 
     /** The first line after an idle period is written at once, and the second starts a batch. */
