@@ -1,6 +1,6 @@
 # After two overlapping restores, the next `--replace` restored nothing
 
-**Found by** a review, which suspected the first sequence. The second appeared while reading for its cause. A proxy before real nodes showed both.
+**Found by** a review, which suspected the first sequence. The second appeared while reading for its cause. A proxy before real nodes showed both, and a model tester of the operator's tools the first (`concurrent_restore_keeps_state`).
 
 **Symptom.** A later `restore --replace` printed `Restored` with status 0, and replaced no table. Either of these preceded it:
 
@@ -12,5 +12,6 @@
 **Fix.** Its value is that table's id, and a run accepts only the id from its own listing, or the constant that 0.4.0 wrote. A run also completes no publication of which a state table is newer than that listing. It fails without a change, and its repetition completes the restore.
 
 **Test.** `RestoreInterruptionTest.completesNoRestoreWhoseStateWasCreatedSinceItsStart` and `ignoresADelayedPublicationRecordOfAnEarlierRestore` failed before.
+The tester's script asserts that the slow run succeeds. Its copy repeats that run after a failure, and then makes the same check.
 
 **Cost.** None.

@@ -350,6 +350,35 @@ class RestoreInterruptionTest extends BackupTestBase {
         assertThat(scanTable("delayed")).hasSize(1);
     }
 
+    /** The other run records no completion, or the delayed one finds the staged tables of a later restore. */
+    @ParameterizedTest
+    @CsvSource({"true,An earlier run has published", "false,Loaded 0 items"})
+    void keepsTheStateOfOtherRunsIfItsTargetWasReplaced(boolean isInterrupted, String expectedText) throws IOException {
+        Path export = writeExport("late_" + isInterrupted, createItems(DataFileReader.MAX_BATCH_ITEMS + 1));
+        var laterRuns = new FutureTask<>(() -> {
+            Run run = runThroughProxy(
+                    export,
+                    KEYS,
+                    (operation, _) -> InterceptingProxy.refuseIf(isInterrupted && operation.equals("PutItem")));
+            return isInterrupted ? run : runImport(export, "--replace --stage-only");
+        });
+
+        runWithFirstCallDelayed(export, "--replace", "CreateTable", laterRuns).requireFailure();
+
+        assertThat(runImport(export, "--replace").requireSuccess()).contains(expectedText);
+        assertThat(listTables()).noneMatch(name -> name.startsWith("late_" + isInterrupted + "."));
+    }
+
+    @Test
+    void leavesNoStateIfAnotherRunHasCompletedBeforeItsFirstChange() throws IOException {
+        Path export = writeExport("completed", createItems(1));
+
+        runWithFirstCallDelayed(export, "", "CreateTable", new FutureTask<>(() -> runImport(export, "")))
+                .requireFailure();
+
+        assertThat(listTables()).filteredOn(name -> name.startsWith("completed")).containsExactly("completed");
+    }
+
     /** {@code trigger} is an operation's name, or a part of a transaction's body. */
     private Run runWithFirstCallDelayed(Path export, String options, String trigger, FutureTask<?> duringDelay)
             throws IOException {

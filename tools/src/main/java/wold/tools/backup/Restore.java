@@ -93,7 +93,7 @@ final class Restore {
         if (isPublished(targets)) {
             for (Target target : targets) {
                 if (target.state().wasCreatedSince(initialTables)) {
-                    throw createConcurrentRunError(target);
+                    throw target.state().createConcurrentRunError();
                 }
             }
             finishRestore(targets, "An earlier run has published the tables. ");
@@ -111,7 +111,7 @@ final class Restore {
                     throw target.state().createExistsError(target.name());
                 }
                 if (!initialTables.containsTable(live) || target.state().wasDeletedSince(initialTables)) {
-                    throw createConcurrentRunError(target);
+                    throw target.state().createConcurrentRunError();
                 }
                 if (live.deletionProtected() && !options.stagesOnly) {
                     throw new CommandException(
@@ -174,12 +174,6 @@ final class Restore {
                             .formatted(formatNames(targets)));
         }
         finishRestore(targets, "Loaded " + rate + ". ");
-    }
-
-    private static CommandException createConcurrentRunError(Target target) {
-        return new CommandException(
-                "table %s was created or restored since this command started, and is unchanged; another run may have completed this restore"
-                        .formatted(target.name()));
     }
 
     private void reportOmittedIdempotency(Target target) {

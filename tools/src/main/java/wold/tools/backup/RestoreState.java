@@ -104,17 +104,40 @@ final class RestoreState {
                         + (cut != null && cut.isLatest() ? " " + selectionId + " " + cut.formatId() : "")));
         // An operator can delete the staging table between runs, and the next generation then starts from the
         // beginning.
-        for (int generation = 0; staging == null; generation++) {
+        String newName = "";
+        int generation = 0;
+        for (; staging == null; generation++) {
             String key = STAGING_KEY_PREFIX + generation;
+            String name = RestoreTables.createStagingName(targetName);
+            newName = name;
             String reference =
-                    stateTable.getValue(key).orElseGet(() -> createStagingTable(key, omitsEncryptionSetting));
+                    stateTable.getValue(key).orElseGet(() -> createStagingTable(key, name, omitsEncryptionSetting));
             staging = fetchStagingTable(reference).orElse(null);
         }
         // Another run may have completed the restore since this one started.
         if (hasOtherTarget()) {
-            RestoreCompletion.deleteStates(cluster, InitialTables.fetchTables(cluster), List.of(targetName));
-            throw createExistsError(targetName);
+            deleteNewTables(newName, generation == 1);
+            throw createConcurrentRunError();
         }
+    }
+
+    /**
+     * Deletes the staging table {@code newName} if this run has created it. The state can record the work of other runs, unless that is
+     * its first staging table, and unpublished.
+     */
+    private void deleteNewTables(String newName, boolean isFirstGeneration) {
+        InitialTables tables = InitialTables.fetchTables(cluster);
+        if (isFirstGeneration && getStagingTable().name().equals(newName) && tables.containsName(newName)) {
+            RestoreCompletion.deleteStates(cluster, tables, List.of(targetName));
+        } else {
+            var _ = cluster.callUnlessError("DeleteTable", Map.of("TableName", newName), "ResourceNotFoundException");
+        }
+    }
+
+    CommandException createConcurrentRunError() {
+        return new CommandException(
+                "table %s was created or restored since this command started, and is unchanged; another run may have completed this restore"
+                        .formatted(targetName));
     }
 
     /** Valid after {@link #createTables}. */
@@ -186,8 +209,7 @@ final class RestoreState {
     }
 
     /** Returns the reference of the table to load, which a concurrent run may have created. */
-    private String createStagingTable(String key, boolean omitsEncryptionSetting) {
-        String name = RestoreTables.createStagingName(targetName);
+    private String createStagingTable(String key, String name, boolean omitsEncryptionSetting) {
         try {
             (omitsEncryptionSetting ? export.schema().withoutEncryptionSetting() : export.schema())
                     .createTable(cluster, name);
