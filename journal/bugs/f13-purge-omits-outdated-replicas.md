@@ -10,6 +10,6 @@
 
 **Test.** `ClusterKeysTest` and `EncryptionClusterTest`.
 They fail without the two messages. On real nodes, `ReplacedDiskTest.servesTheSurvivingDataAfterARecoveryAndRefusesOlderDisks` fails if a disk from before a recovery is not reported as outdated,
-and `NodeCommandsTest.removesANodeThatNeverJoined` if the removed node is not named. No test has a replica that has moved away.
+and `NodeCommandsTest.removesANodeThatNeverJoined` if the removed node is not named. `EncryptionApiTest.reportsAReplicaThatHasMovedAwayUntilItIsDeleted` fails if a moved replica is not reported.
 
 **Cost.** None. The operator still deletes those copies, because a disk from before a recovery may hold the only copy of commits.

@@ -8,6 +8,6 @@
 
 **Fix.** The node counts a quarantined state until its deletion is synced. After a failed deletion it tries again every minute, so that the count also ends if an operator deletes the directory.
 
-**Test.** `EncryptionClusterTest.stopsWithoutItsKeyAndPurgesPlaintextFiles` fails with that delay before the fix, and passes with it afterwards. The delay is not part of the test.
+**Test.** `EncryptionClusterTest.stopsWithoutItsKeyAndPurgesPlaintextFiles` fails with that delay before the fix, and passes with it afterwards. The delay is not part of that test. `EncryptionApiTest.countsAQuarantinedStateUntilItsDeletionIsSynced` fails if the report counts only the listed directories. The retry after a failed deletion has no test.
 
 **Cost.** None.

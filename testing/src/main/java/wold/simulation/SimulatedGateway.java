@@ -1,6 +1,5 @@
 package wold.simulation;
 
-import wold.gateway.GatewayStatistics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import wold.gateway.Gateway;
 import wold.gateway.GatewayExtensions;
 import wold.gateway.GatewaySettings;
+import wold.gateway.GatewayStatistics;
 import wold.gateway.api.ArnScope;
 import wold.gateway.http.ArrivalContext;
 import wold.gateway.http.HttpMemory;

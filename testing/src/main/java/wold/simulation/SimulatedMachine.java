@@ -1,12 +1,12 @@
 package wold.simulation;
 
-import wold.gateway.log.PendingLineCounter;
 import static wold.simulation.Scheduler.MICROSECOND;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import wold.gateway.log.PendingLineCounter;
 import wold.node.NodeSettings;
 import wold.raft.log.CommitWitness;
 import wold.routing.Member;

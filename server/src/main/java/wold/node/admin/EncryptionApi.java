@@ -39,7 +39,7 @@ public final class EncryptionApi {
     }
 
     void describeEncryption(AccessKey caller, Consumer<Response> callback) {
-        respondWith(() -> createReport(caller), callback);
+        respondWith(() -> createReport(caller, this::queryReplicas), callback);
     }
 
     void reloadMasterKeys(byte[] unusedBody, Consumer<Response> callback) {
@@ -82,7 +82,8 @@ public final class EncryptionApi {
         });
     }
 
-    private EncryptionReport createReport(AccessKey caller) {
+    /** {@code listReplicas} can block. */
+    EncryptionReport createReport(AccessKey caller, Supplier<List<EncryptionReport.Replica>> listReplicas) {
         int minQuarantinedCount = node.getKeyRotation().hasQuarantinedState() ? 1 : 0;
         return new EncryptionReport(
                 config.identity().self().id(),
@@ -100,14 +101,20 @@ public final class EncryptionApi {
                                 .filter(index -> index.status().duplicateKey() != null)
                                 .map(index -> table.name() + "/" + index.name()))
                         .toList(),
-                node
-                        .queryLoops(loop -> loop.getRaft().listStatuses().stream()
-                                .map(status -> describeReplica(loop, status))
-                                .toList())
-                        .join()
-                        .stream()
-                        .flatMap(List::stream)
-                        .toList());
+                listReplicas.get());
+    }
+
+    /** It must run on {@code loop}. */
+    List<EncryptionReport.Replica> describeReplicas(NodeLoop loop) {
+        return loop.getRaft().listStatuses().stream()
+                .map(status -> describeReplica(loop, status))
+                .toList();
+    }
+
+    private List<EncryptionReport.Replica> queryReplicas() {
+        return node.queryLoops(this::describeReplicas).join().stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private EncryptionReport.Replica describeReplica(NodeLoop loop, ReplicaStatus status) {
@@ -118,6 +125,8 @@ public final class EncryptionApi {
                                 .topology()
                                 .isCandidate(
                                         status.shard(), config.identity().self().id()));
+        // The metadata group has no items, and its snapshot outlasts a backup.
+        boolean isDataShard = node.getMap().topology().getRanges().isDataShard(status.shard());
         return state == null
                 ? new EncryptionReport.Replica(status.shard(), status.lastIndex(), -1, 0, false, isOutdated)
                 : new EncryptionReport.Replica(
@@ -126,10 +135,8 @@ public final class EncryptionApi {
                         status.waitReason() == ReplicaStatus.WaitReason.NONE && !hasCopyForSplit(status.shard(), state)
                                 ? state.findFinishedIndex(status.appliedIndex())
                                 : -1,
-                        node.getMap().topology().getRanges().isDataShard(status.shard())
-                                ? state.getLedger().getRecordCount()
-                                : 0,
-                        state.getSnapshot().getState().isOpen(),
+                        isDataShard ? state.getLedger().getRecordCount() : 0,
+                        isDataShard && state.getSnapshot().getState().isOpen(),
                         isOutdated);
     }
 

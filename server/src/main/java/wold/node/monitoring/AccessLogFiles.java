@@ -1,19 +1,18 @@
 package wold.node.monitoring;
 
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.logging.ErrorManager;
@@ -21,6 +20,7 @@ import java.util.logging.FileHandler;
 import java.util.logging.Formatter;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -169,7 +169,10 @@ public final class AccessLogFiles implements AccessLog.Sink {
             return true;
         } catch (IOException exception) {
             if (!hasSyncFailed) {
-                LOG.warn("counting lines as dropped, because a sync in access_log_directory={} failed: {}", directory, exception.toString());
+                LOG.warn(
+                        "counting lines as dropped, because a sync in access_log_directory={} failed: {}",
+                        directory,
+                        exception.toString());
             }
             hasSyncFailed = true;
             return false;

@@ -1,11 +1,5 @@
 package wold.node.monitoring;
 
-import wold.runtime.ManualClock;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,13 +7,19 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.gateway.log.AccessLog;
+import wold.runtime.ManualClock;
 
 @Timeout(30)
 class AccessLogFilesTest {
@@ -111,7 +111,9 @@ class AccessLogFilesTest {
         assertThat(Files.readAllLines(file))
                 .map(line -> line.replaceFirst("^\\{\"time\":\"[^\"]*\",", ""))
                 .isEqualTo(
-                        isNew ? List.of("last") : List.of("{\"time\":\"20", "\"dropped_lines\":0,\"gap\":true}", "last"));
+                        isNew
+                                ? List.of("last")
+                                : List.of("{\"time\":\"20", "\"dropped_lines\":0,\"gap\":true}", "last"));
     }
 
     private static boolean writeAndWait(AccessLogFiles files, String text) {

@@ -376,7 +376,9 @@ class RestoreInterruptionTest extends BackupTestBase {
         runWithFirstCallDelayed(export, "", "CreateTable", new FutureTask<>(() -> runImport(export, "")))
                 .requireFailure();
 
-        assertThat(listTables()).filteredOn(name -> name.startsWith("completed")).containsExactly("completed");
+        assertThat(listTables())
+                .filteredOn(name -> name.startsWith("completed"))
+                .containsExactly("completed");
     }
 
     /** {@code trigger} is an operation's name, or a part of a transaction's body. */
