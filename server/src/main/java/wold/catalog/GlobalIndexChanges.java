@@ -70,7 +70,7 @@ public final class GlobalIndexChanges {
                 indexId,
                 index -> index.status().state() == IndexStatus.State.BACKFILLING
                                 && (!index.status().isFailing() || status.state() == IndexStatus.State.FAILED)
-                        ? index.withStatus(indexId, status)
+                        ? index.withStatus(indexId, status.withRefusalOfNewKeys(index.status().refusesNewKeys()))
                         : index);
         return status.state() == IndexStatus.State.BACKFILLING || changed.equals(table)
                 ? changed
@@ -92,33 +92,36 @@ public final class GlobalIndexChanges {
             return map;
         }
         var nextId = new AtomicInteger(getFirstId(generation));
+        boolean isVersion5Active = map.versions().isVersion5Active();
         ClusterMap rebuilt = map;
         for (TableDefinition table : map.tables().values()) {
-            rebuilt = rebuilt.withTable(restartBackfills(table, nextId));
+            rebuilt = rebuilt.withTable(restartBackfills(table, nextId, isVersion5Active));
         }
         List<DeletedTables.Entry> deleted = map.deletedTables().entries().stream()
                 .map(entry -> new DeletedTables.Entry(
-                        restartBackfills(entry.table(), nextId), entry.deletionWallMillis(), entry.remainingMinutes()))
+                        restartBackfills(entry.table(), nextId, isVersion5Active), entry.deletionWallMillis(), entry.remainingMinutes()))
                 .toList();
         return rebuilt.withDeletedTables(new DeletedTables(deleted)).withMinNextTableId(nextId.get());
     }
 
-    private static TableDefinition restartBackfills(TableDefinition table, AtomicInteger nextId) {
+    private static TableDefinition restartBackfills(TableDefinition table, AtomicInteger nextId, boolean isVersion5Active) {
         return table.listGlobalIndexes().isEmpty()
                 ? table
                 : raiseVersion(table.withIndexes(table.indexes().stream()
                         .filter(index -> !index.status().isDeleting())
-                        .map(index -> restartBackfill(index, nextId))
+                        .map(index -> restartBackfill(index, nextId, isVersion5Active))
                         .toList()));
     }
 
-    private static IndexDefinition restartBackfill(IndexDefinition index, AtomicInteger nextId) {
+    private static IndexDefinition restartBackfill(IndexDefinition index, AtomicInteger nextId, boolean isVersion5Active) {
         if (!index.isGlobal() || !index.status().isMaintained()) {
             return index;
         }
+        boolean wasEnforced = index.isUnique()
+                && (index.status().state() == IndexStatus.State.ACTIVE || index.status().refusesNewKeys());
         return nextId.get() > KeyLayout.MAX_TABLE_ID
                 ? index.withStatus(index.id(), new IndexStatus(IndexStatus.State.FAILED))
-                : index.withStatus(nextId.getAndIncrement(), new IndexStatus(IndexStatus.State.BACKFILLING));
+                : index.withStatus(nextId.getAndIncrement(), new IndexStatus(IndexStatus.State.BACKFILLING).withRefusalOfNewKeys(wasEnforced && isVersion5Active));
     }
 
     /** Returns the first id of the oldest generation whose global indexes {@code map} can still use. It is 0 before the first recovery. */

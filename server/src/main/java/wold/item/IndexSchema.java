@@ -107,6 +107,11 @@ public final class IndexSchema implements KeySpace {
         return rowKeys.size() == table.getRowKeys().size() || names.stream().anyMatch(this::projectsAttribute);
     }
 
+    /** Like {@link #mayChangeWith}, for an entry's key. */
+    public boolean mayChangeKeyWith(Set<Value> names) {
+        return rowKeys.size() == table.getRowKeys().size() || names.stream().anyMatch(this::isKeyAttribute);
+    }
+
     /** Returns whether {@code item} has every key attribute, valid or not. */
     public boolean hasAllKeys(byte[] item) {
         return rowKeys.stream().allMatch(key -> Value.wrap(item).findMember(key.name()) != null);

@@ -10,13 +10,17 @@ import wold.codec.ByteWriter;
  * @param indexedCount the items for which the backfill has found or written an entry
  * @param skippedCount the items that it has left without an entry, because their index key is invalid
  * @param duplicateKey the index key that two items of a {@link State#FAILED} or {@link #isFailing} index had, as a map
+ * @param refusesNewKeys whether the index is unique, and was active before the recovery that started its backfill. It needs cluster version 5
  */
 public record IndexStatus(
         State state,
         int backfillPercent,
         long indexedCount,
         long skippedCount,
-        @Nullable Value duplicateKey) {
+        @Nullable Value duplicateKey,
+        boolean refusesNewKeys) {
+    private static final int REFUSES_NEW_KEYS_FLAG = 0x80;
+
     public static final IndexStatus ACTIVE = new IndexStatus(State.ACTIVE);
 
     /** The ordinals are stored. */
@@ -34,8 +38,24 @@ public record IndexStatus(
         this(state, 0, 0, 0, null);
     }
 
+    public IndexStatus(
+            State state, int backfillPercent, long indexedCount, long skippedCount, @Nullable Value duplicateKey) {
+        this(state, backfillPercent, indexedCount, skippedCount, duplicateKey, false);
+    }
+
     public IndexStatus withoutDuplicateKey() {
-        return new IndexStatus(state, backfillPercent, indexedCount, skippedCount, null);
+        return new IndexStatus(state, backfillPercent, indexedCount, skippedCount, null, refusesNewKeys);
+    }
+
+    /** The refusal ends with the backfill. */
+    public IndexStatus withRefusalOfNewKeys(boolean isRefusing) {
+        return new IndexStatus(
+                state,
+                backfillPercent,
+                indexedCount,
+                skippedCount,
+                duplicateKey,
+                isRefusing && state == State.BACKFILLING);
     }
 
     /** Returns whether a backfill has reported any progress. */
@@ -62,19 +82,22 @@ public record IndexStatus(
 
     public void writeTo(ByteWriter writer) {
         writer.writeByte(state.ordinal())
-                .writeByte(backfillPercent)
+                .writeByte(backfillPercent | (refusesNewKeys ? REFUSES_NEW_KEYS_FLAG : 0))
                 .writeVarint(indexedCount)
                 .writeVarint(skippedCount)
                 .writeNullableBytes(duplicateKey == null ? null : duplicateKey.toByteArray());
     }
 
     public static IndexStatus readFrom(ByteReader reader) {
+        State state = reader.readEnum(State.values());
+        int percentAndFlag = reader.readByte();
         return new IndexStatus(
-                reader.readEnum(State.values()),
-                reader.readByte(),
+                state,
+                percentAndFlag & ~REFUSES_NEW_KEYS_FLAG,
                 reader.readVarlong(),
                 reader.readVarlong(),
-                readKey(reader));
+                readKey(reader),
+                (percentAndFlag & REFUSES_NEW_KEYS_FLAG) != 0);
     }
 
     private static @Nullable Value readKey(ByteReader reader) {

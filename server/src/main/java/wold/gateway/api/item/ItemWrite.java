@@ -8,9 +8,12 @@ import wold.expression.ExpressionCompiler;
 import wold.expression.ProgramPattern;
 import wold.expression.WriteAction;
 import wold.expression.WriteEvaluator;
+import wold.expression.WritePrograms;
 import wold.gateway.api.ApiContext;
+import wold.gateway.api.ApiError;
 import wold.gateway.api.ApiException;
 import wold.gateway.api.parameter.Parameters;
+import wold.item.IndexSchema;
 import wold.item.Items;
 import wold.item.KeySchema;
 import wold.item.ScalarList;
@@ -31,7 +34,24 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) impl
             throw missingTable;
         }
         byte[] program = context.compiler().compileWrite(schema, action);
-        return new ItemWrite(schema, action, Operation.bind(schema, action.encodeKey(schema), program));
+        Operation operation = Operation.bind(schema, action.encodeKey(schema), program);
+        checkUniqueKeys(schema, program);
+        return new ItemWrite(schema, action, operation);
+    }
+
+    /** Throws if {@code program} may take a key of a unique index that cannot tell yet whether another item has it. */
+    static void checkUniqueKeys(KeySchema schema, byte[] program) {
+        for (IndexSchema index : schema.getIndexes()) {
+            if (index.getDefinition().status().refusesNewKeys()
+                    && (WritePrograms.isUpdate(program)
+                            ? index.mayChangeKeyWith(new WriteEvaluator().listUpdatedAttributes(program))
+                            : index.findEntryKey(WritePrograms.findPutItem(program)) != null)) {
+                throw new ApiException(
+                        ApiError.UNAVAILABLE,
+                        "The unique index %s of table %s is being rebuilt after a recovery, and accepts no write of its key until it is ACTIVE"
+                                .formatted(index.getDefinition().name(), schema.getTable().name()));
+            }
+        }
     }
 
     @Override

@@ -175,6 +175,7 @@ public final class TransactWriteRequest implements Runnable, Consumer<Result> {
             UnboundAction action = unboundActions[index];
             try {
                 KeySchema schema = call.getContext().tables().resolveTable(action.tableName());
+                ItemWrite.checkUniqueKeys(schema, action.program());
                 bindOperation(schema, action.bindTo(schema));
                 keyLocators[index] = UnboundAction.createKeyLocator(schema, action.program());
             } catch (ApiException | ValidationException e) {
