@@ -70,7 +70,9 @@ public final class GlobalIndexChanges {
                 indexId,
                 index -> index.status().state() == IndexStatus.State.BACKFILLING
                                 && (!index.status().isFailing() || status.state() == IndexStatus.State.FAILED)
-                        ? index.withStatus(indexId, status.withRefusalOfNewKeys(index.status().refusesNewKeys()))
+                        ? index.withStatus(
+                                indexId,
+                                status.withRefusalOfNewKeys(index.status().refusesNewKeys()))
                         : index);
         return status.state() == IndexStatus.State.BACKFILLING || changed.equals(table)
                 ? changed
@@ -99,12 +101,15 @@ public final class GlobalIndexChanges {
         }
         List<DeletedTables.Entry> deleted = map.deletedTables().entries().stream()
                 .map(entry -> new DeletedTables.Entry(
-                        restartBackfills(entry.table(), nextId, isVersion5Active), entry.deletionWallMillis(), entry.remainingMinutes()))
+                        restartBackfills(entry.table(), nextId, isVersion5Active),
+                        entry.deletionWallMillis(),
+                        entry.remainingMinutes()))
                 .toList();
         return rebuilt.withDeletedTables(new DeletedTables(deleted)).withMinNextTableId(nextId.get());
     }
 
-    private static TableDefinition restartBackfills(TableDefinition table, AtomicInteger nextId, boolean isVersion5Active) {
+    private static TableDefinition restartBackfills(
+            TableDefinition table, AtomicInteger nextId, boolean isVersion5Active) {
         return table.listGlobalIndexes().isEmpty()
                 ? table
                 : raiseVersion(table.withIndexes(table.indexes().stream()
@@ -113,15 +118,20 @@ public final class GlobalIndexChanges {
                         .toList()));
     }
 
-    private static IndexDefinition restartBackfill(IndexDefinition index, AtomicInteger nextId, boolean isVersion5Active) {
+    private static IndexDefinition restartBackfill(
+            IndexDefinition index, AtomicInteger nextId, boolean isVersion5Active) {
         if (!index.isGlobal() || !index.status().isMaintained()) {
             return index;
         }
         boolean wasEnforced = index.isUnique()
-                && (index.status().state() == IndexStatus.State.ACTIVE || index.status().refusesNewKeys());
+                && (index.status().state() == IndexStatus.State.ACTIVE
+                        || index.status().refusesNewKeys());
         return nextId.get() > KeyLayout.MAX_TABLE_ID
                 ? index.withStatus(index.id(), new IndexStatus(IndexStatus.State.FAILED))
-                : index.withStatus(nextId.getAndIncrement(), new IndexStatus(IndexStatus.State.BACKFILLING).withRefusalOfNewKeys(wasEnforced && isVersion5Active));
+                : index.withStatus(
+                        nextId.getAndIncrement(),
+                        new IndexStatus(IndexStatus.State.BACKFILLING)
+                                .withRefusalOfNewKeys(wasEnforced && isVersion5Active));
     }
 
     /** Returns the first id of the oldest generation whose global indexes {@code map} can still use. It is 0 before the first recovery. */

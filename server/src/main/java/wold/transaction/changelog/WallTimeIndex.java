@@ -8,7 +8,7 @@ import wold.transaction.protocol.FieldCodec;
 
 /**
  * An upper bound of the wall times of one replica's records of a stream, as a function of their positions. It holds whatever the
- * leaders' clocks did. The constants only determine how tight it is.
+ * leaders' clocks did. The constants only determine how tight it is. It can lack the records from before cluster version 5.
  */
 public final class WallTimeIndex {
     private static final int MAX_SEGMENT_COUNT = 32;
@@ -21,11 +21,6 @@ public final class WallTimeIndex {
     private record Segment(RecordPosition start, long maxOffsetMillis) {}
 
     private final List<Segment> segments = new ArrayList<>();
-
-    /** Returns the position after which the index has all records, or {@link RecordPosition#END}. It lacks those from before cluster version 5. */
-    public RecordPosition getStart() {
-        return segments.isEmpty() ? RecordPosition.END : segments.getFirst().start;
-    }
 
     /** Returns {@code position}, or a later one through which all records after it have a wall time below {@code wallMillis}. */
     public RecordPosition skipEarlierRecords(RecordPosition position, long wallMillis) {

@@ -123,7 +123,7 @@ final class StreamReader {
                             state.getStreams().getWallTimes(read.streamId()),
                             (position, maxBytes, onRows) ->
                                     scanRows(state, read.streamId(), position, maxBytes, onRows))
-                    .findStart(cursor.position(), state.getTimestamps(), sendRowsAfter);
+                    .findStart(cursor.position(), sendRowsAfter);
         } else {
             sendRowsAfter.accept(cursor.position());
         }

@@ -71,10 +71,12 @@ class UniqueIndexRecoveryTest {
 
     private void recoverCluster() {
         scenario.scheduler.runFor(3 * SECOND);
-        scenario.cluster.listMachines(machine -> machine.site != Scenario.SITE_C).forEach(machine -> {
-            machine.killProcess(SECOND);
-            machine.disk.eraseContents();
-        });
+        scenario.cluster
+                .listMachines(machine -> machine.site != Scenario.SITE_C)
+                .forEach(machine -> {
+                    machine.killProcess(SECOND);
+                    machine.disk.eraseContents();
+                });
         scenario.scheduler.runFor(5 * SECOND);
         var driver = new ResetDriver(scenario.cluster);
         driver.executePlan(driver.createPlan());

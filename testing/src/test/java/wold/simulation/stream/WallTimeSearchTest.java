@@ -96,9 +96,6 @@ class WallTimeSearchTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "records from before cluster version 5 are bisected by their wall times",
-            withExceptions = AssertionError.class)
     void findsTheWallTimeOfUnindexedRecordsWhileAClockIsBehind() {
         createTable(4);
         long startSeconds = getWallSeconds() - 2;

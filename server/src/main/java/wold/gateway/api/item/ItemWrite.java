@@ -49,7 +49,9 @@ record ItemWrite(KeySchema schema, WriteAction action, Operation operation) impl
                 throw new ApiException(
                         ApiError.UNAVAILABLE,
                         "The unique index %s of table %s is being rebuilt after a recovery, and accepts no write of its key until it is ACTIVE"
-                                .formatted(index.getDefinition().name(), schema.getTable().name()));
+                                .formatted(
+                                        index.getDefinition().name(),
+                                        schema.getTable().name()));
             }
         }
     }
