@@ -13,7 +13,8 @@ import wold.codec.ByteWriter;
  * @param timestamp separates the parent's stream records from the child's; 0 before the publication, and the wall-clock milliseconds of an abandonment
  * @param ordinal the child's, from its publication on
  * @param generation the one in which the child is founded. A recovery can lose a split, whose child id the next split reuses
- * @param sourceShard the shard that sends the rows and ends the split: the parent, unless a recovery has found them only on an earlier ancestor
+ * @param sourceShard the shard that sends the rows and ends the split: the parent, unless a recovery has found them only on an earlier ancestor.
+ *     It is the child if no leader has them; see {@link #awaitsDonor}
  */
 public record ShardSplit(
         int parent,
@@ -60,6 +61,11 @@ public record ShardSplit(
 
     public boolean isUnfinished() {
         return phase != Phase.FINISHED && phase != Phase.ABANDONED;
+    }
+
+    /** Returns whether a recovery copies the child's rows from a replica that does not lead. The child then ends the split itself. */
+    public boolean awaitsDonor() {
+        return phase == Phase.PUBLISHED && sourceShard == child;
     }
 
     public ShardSplit withProgress(Phase newPhase, long newTimestamp) {

@@ -22,6 +22,7 @@ import wold.metadata.distribution.MapFiles;
 import wold.node.recovery.AttemptQuery;
 import wold.node.recovery.ReplicaInventory;
 import wold.node.recovery.ReplicaRange;
+import wold.node.recovery.RowCopy;
 import wold.node.recovery.ShardReset;
 import wold.node.recovery.StoredMaps;
 import wold.raft.ReplicaStatus;
@@ -179,6 +180,23 @@ public final class Node implements AutoCloseable {
                 .thenApply(results -> results.stream().flatMap(List::stream).toList());
     }
 
+    /**
+     * Reopens the splits of {@code reset}, and then advances {@code copies}, whose donors are on this node. Any thread may call it. The
+     * result is empty once all have ended, and otherwise has entries as that of {@link #resetShards}.
+     */
+    public CompletableFuture<List<Map.Entry<Integer, ResetResult>>> copyRows(List<RowCopy> copies, ShardReset reset) {
+        return reopenSplitsAndRefresh(reset.mapReset().reopenedSplits()).thenCompose(status -> {
+            ClusterMap map = getMap();
+            if (status != MapStatus.OK || reset.isKeyRevoked(map)) {
+                return CompletableFuture.completedFuture(List.of(Map.entry(
+                        getRanges().getMetadataShard(),
+                        status == MapStatus.OK ? ResetResult.KEY_REVOKED : ResetResult.PENDING)));
+            }
+            return queryLoops(loop -> RowCopy.pollCopies(copies, loop, map))
+                    .thenApply(results -> results.stream().flatMap(List::stream).toList());
+        });
+    }
+
     private CompletableFuture<MapStatus> reopenSplitsAndRefresh(List<ShardSplit> splits) {
         var result = new CompletableFuture<MapStatus>();
         NodeLoop loop = loops.getFirst();
@@ -214,7 +232,7 @@ public final class Node implements AutoCloseable {
                             var result = new CompletableFuture<NodeStatus>();
                             collectStatus(result::complete);
                             return result.thenApply(
-                                    status -> ReplicaInventory.createFrom(status, map, ranges, getUptimeMillis()));
+                                    status -> ReplicaInventory.createFrom(status, map, ranges, getUptimeMillis(), getKeyRotation().hasQuarantinedState()));
                         }));
     }
 

@@ -1,5 +1,6 @@
 package wold.node.admin;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import wold.node.Node;
 import wold.node.StartupException;
 import wold.node.config.MemberConfig;
 import wold.node.config.NodeConfig;
+import wold.node.recovery.RowCopy;
 import wold.node.recovery.ShardReset;
 import wold.node.tls.RecoveryAuthority;
 import wold.placement.MapReset;
@@ -41,11 +43,13 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
      * The request body.
      *
      * @param mapReset applies to an order of the metadata group
+     * @param rowCopies if not null, the node executes these instead of {@code orders}; see {@link Node#copyRows}
      * @param signature the {@link RecoveryAuthority}'s signature of {@link #encodeSignedContent}
      */
-    public record Request(List<ResetOrder> orders, @Nullable MapReset mapReset, byte @Nullable [] signature) {
+    public record Request(List<ResetOrder> orders, @Nullable MapReset mapReset, @Nullable List<RowCopy> rowCopies, byte @Nullable [] signature) {
         public Request {
             orders = List.copyOf(orders);
+            rowCopies = rowCopies == null ? null : List.copyOf(rowCopies);
             if (mapReset != null) {
                 mapReset.addedMembers().forEach(MemberConfig::checkAddresses);
             }
@@ -54,11 +58,16 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
 
     /** Includes {@code requesterKeyId}, because that key stays valid after the recovery. */
     public static byte[] encodeSignedContent(
-            String requesterKeyId, List<ResetOrder> orders, @Nullable MapReset mapReset) {
+            String requesterKeyId, List<ResetOrder> orders, @Nullable MapReset mapReset, @Nullable List<RowCopy> rowCopies) {
+        List<@Nullable Object> content = new ArrayList<>(Arrays.asList("ResetShards", requesterKeyId, orders, mapReset));
+        // Release 0.4.0 verifies only the elements above.
+        if (rowCopies != null) {
+            content.add(rowCopies);
+        }
         return OperatorApi.MAPPER
                 .writer()
                 .with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-                .writeValueAsBytes(Arrays.asList("ResetShards", requesterKeyId, orders, mapReset));
+                .writeValueAsBytes(content);
     }
 
     /** The caller repeats the request until {@code pendingCount} is 0. */
@@ -89,13 +98,14 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
             }
             if (request.signature() == null
                     || !authority.hasSigned(
-                            encodeSignedContent(requesterKey.id(), request.orders(), request.mapReset()),
+                            encodeSignedContent(requesterKey.id(), request.orders(), request.mapReset(), request.rowCopies()),
                             request.signature())) {
                 callback.accept(UNSIGNED);
                 return;
             }
             var reset = new ShardReset(requesterKey, Objects.requireNonNullElse(request.mapReset(), MapReset.DEFAULT));
-            var _ = node.resetShards(request.orders(), reset)
+            List<RowCopy> copies = request.rowCopies();
+            var _ = (copies == null ? node.resetShards(request.orders(), reset).thenApply(ResetShardsOperation::logResults) : node.copyRows(copies, reset))
                     .thenApply(ResetShardsOperation::createResponse)
                     .exceptionally(failure -> createValidationError(Objects.requireNonNull(failure.getCause())))
                     .thenAccept(callback);
@@ -108,10 +118,14 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
         return ApiError.VALIDATION.toResponse("Invalid Orders: " + cause.getMessage());
     }
 
-    private static Response createResponse(List<Map.Entry<Integer, ResetResult>> results) {
+    private static List<Map.Entry<Integer, ResetResult>> logResults(List<Map.Entry<Integer, ResetResult>> results) {
         Map<ResetResult, Long> countsByResult =
                 results.stream().collect(Collectors.groupingBy(Map.Entry::getValue, Collectors.counting()));
         LOG.warn("An operator accepted data loss for shardCount={}; results={}", results.size(), countsByResult);
+        return results;
+    }
+
+    private static Response createResponse(List<Map.Entry<Integer, ResetResult>> results) {
         for (var entry : results) {
             if (entry.getValue() == ResetResult.KEY_REVOKED) {
                 return Failures.UNKNOWN_KEY;
@@ -123,7 +137,7 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
                         + entry.getValue().getDescription());
             }
         }
-        var reply = new Reply(countsByResult.getOrDefault(ResetResult.PENDING, 0L));
+        var reply = new Reply(results.stream().filter(entry -> entry.getValue() == ResetResult.PENDING).count());
         return Response.createJson(200, OperatorApi.MAPPER.writeValueAsBytes(reply));
     }
 }

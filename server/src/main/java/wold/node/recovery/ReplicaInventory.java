@@ -32,6 +32,7 @@ import wold.runtime.Generations;
  * @param copyingShards the children that their empty replicas may found
  * @param survivingMapVersion the version of that newest map
  * @param splits null before cluster version 5
+ * @param hasQuarantinedState whether the data directory has a damaged state, which no recovery reads
  */
 public record ReplicaInventory(
         int nodeId,
@@ -44,11 +45,13 @@ public record ReplicaInventory(
         List<Replica> replicas,
         List<Integer> copyingShards,
         Long survivingMapVersion,
-        @Nullable Splits splits) {
+        @Nullable Splits splits,
+        Boolean hasQuarantinedState) {
     public ReplicaInventory {
         // Releases before 0.4.0 omit it.
         copyingShards = Objects.requireNonNullElse(copyingShards, List.of());
-        // Releases before 0.5.0 omit it.
+        // Releases before 0.5.0 omit these.
+        hasQuarantinedState = Objects.requireNonNullElse(hasQuarantinedState, false);
         survivingMapVersion = Objects.requireNonNullElse(survivingMapVersion, mapVersion);
     }
 
@@ -141,7 +144,7 @@ public record ReplicaInventory(
     }
 
     public static ReplicaInventory createFrom(
-            NodeStatus status, ClusterMap map, List<ReplicaRange> ranges, long uptimeMillis) {
+            NodeStatus status, ClusterMap map, List<ReplicaRange> ranges, long uptimeMillis, boolean hasQuarantinedState) {
         int nodeId = status.self().id();
         Topology topology = map.topology();
         return new ReplicaInventory(
@@ -184,6 +187,7 @@ public record ReplicaInventory(
                                                         .getRange(shard)
                                                         .start())),
                                 ranges)
-                        : null);
+                        : null,
+                hasQuarantinedState);
     }
 }

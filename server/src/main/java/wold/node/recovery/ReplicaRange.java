@@ -17,6 +17,7 @@ import wold.transaction.replica.ShardState;
  *
  * @param startHash null for a child that has no range yet
  * @param discardedHash see {@link RangeState#findDiscardedHash}
+ * @param retainedHash the store and the log have the rows below it. It exceeds {@code discardedHash} until the end of a split is applied
  * @param unlistedReplica set if the node's map lacks the shard, so that its status omits the replica
  */
 public record ReplicaRange(
@@ -24,6 +25,8 @@ public record ReplicaRange(
         @Nullable Long startHash,
         List<PastSplit> pastSplits,
         long discardedHash,
+        long retainedHash,
+        boolean hasImportedRows,
         ReplicaInventory.@Nullable Replica unlistedReplica) {
 
     /** Each element completes on {@code loop}. */
@@ -50,6 +53,7 @@ public record ReplicaRange(
 
     private static ReplicaRange createRange(
             NodeLoop loop, int shard, RangeState state, ReplicaInventory.@Nullable Replica unlistedReplica) {
+        long appliedDiscardedHash = state.findDiscardedHash();
         if (loop.getRaft().getLeaderId(shard) == PeerStatus.NO_NODE) {
             var _ = loop.getRaft().visitCommands(shard, (_, index, command) -> state.previewCommand(index, command));
         }
@@ -59,6 +63,8 @@ public record ReplicaRange(
                 range == null ? null : range.start(),
                 state.getPastSplits(),
                 state.findDiscardedHash(),
+                Math.min(appliedDiscardedHash, state.getFirstRepeatedHash()),
+                state.hasImportedRows(),
                 unlistedReplica);
     }
 }

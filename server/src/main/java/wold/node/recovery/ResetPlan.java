@@ -26,9 +26,12 @@ import wold.time.RetentionPolicy;
  * The shards that cannot serve without a possible loss of commits, and how to restart each from its longest log.
  *
  * @param emptyShards the shards of {@code orders} of which no entry survives, and which get no copy from a parent
+ * @param incompleteShards the children that keep or get only a part of a split's copy
+ * @param waitingShards the children that an interrupted recovery has left without their rows. They need no order
+ * @param rowCopies the copies from replicas that will not lead
  * @param unlistedShards the children that the reset of the metadata group adds to the map. The nodes load their replicas only then, so if
  *     there are any, the data shards need a new plan after that reset
- * @param sourceReplicas the replicas with the longest logs, by shard
+ * @param sourceReplicas the replicas with the longest logs, by shard, unless a copy replaces their rows
  * @param erasedReplicas the replicas with entries that {@code orders} erase
  * @param missingNodeIds the nodes that gave no inventory or are still loading, if a shard does not serve. The plan is valid
  *     only if there are none, because they may hold longer logs or continue to serve the old generation
@@ -38,6 +41,9 @@ import wold.time.RetentionPolicy;
 public record ResetPlan(
         List<ResetOrder> orders,
         List<Integer> emptyShards,
+        List<Integer> incompleteShards,
+        List<Integer> waitingShards,
+        List<RowCopy> rowCopies,
         List<Integer> unlistedShards,
         Map<Integer, Replica> sourceReplicas,
         List<Replica> erasedReplicas,
@@ -45,6 +51,9 @@ public record ResetPlan(
         int metadataShard,
         MapReset mapReset,
         long tokenWaitMillis) {
+    /** The copies start once the orders are applied. */
+    public record Stage(List<ResetOrder> orders, List<RowCopy> rowCopies) {}
+
     static final Comparator<Replica> LOG_ORDER =
             Comparator.comparingLong(Replica::lastTerm).thenComparingLong(Replica::lastIndex);
 
@@ -82,6 +91,9 @@ public record ResetPlan(
                 .flatMap(ReplicaInventory::streamAllReplicas)
                 .collect(Collectors.groupingBy(Replica::shard));
         var plan = new ResetPlan(
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
@@ -126,15 +138,66 @@ public record ResetPlan(
                             && !splits.hasTransferredRange(replica.shard()))
                     .forEach(plan.erasedReplicas::add);
         }
-        plan.emptyShards.removeIf(shard -> splits.hasSourceShard(shard)
+        plan.emptyShards.removeIf(shard -> splits.hasOrigin(shard)
                 || (newest.copyingShards().contains(shard) && !splits.hasTransferredRange(shard)));
-        return plan.withMapReset(mapReset.withReopenedSplits(splits.listReopenedSplits(plan::hasOrder)));
+        plan.waitingShards.addAll(splits.listWaitingChildren());
+        if (!plan.waitingShards.isEmpty()) {
+            plan.missingNodeIds.addAll(unansweredIds);
+        }
+        // A replica that is loading may be a donor.
+        plan.listShards().stream()
+                .flatMap(splits::streamAncestors)
+                .forEach(shard -> plan.addLoadingNodes(replicasByShard.getOrDefault(shard, List.of())));
+        plan.listShards().stream().filter(splits::hasIncompleteRows).forEach(plan.incompleteShards::add);
+        plan.listShards().stream()
+                .filter(splits::hasOrigin)
+                .flatMap(shard -> Stream.ofNullable(plan.sourceReplicas.remove(shard)))
+                .filter(replica -> replica.lastIndex() > 0)
+                .forEach(plan.erasedReplicas::add);
+        List<ShardSplit> reopenedSplits = splits.listReopenedSplits(plan::hasOrder);
+        plan.rowCopies.addAll(
+                splits.listRowCopies(reopenedSplits, plan.orders.isEmpty() ? generation - 1 : generation));
+        return plan.withMapReset(mapReset.withReopenedSplits(reopenedSplits));
+    }
+
+    /** Returns the shards that need this plan. */
+    public List<Integer> listShards() {
+        return Stream.concat(orders.stream().map(ResetOrder::shard), waitingShards.stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the work on the data shards in its order. A copy needs the reset of its child, and precedes that of its donor's shard. */
+    public List<Stage> listDataStages() {
+        List<Stage> stages = new ArrayList<>();
+        List<ResetOrder> remainingOrders = new ArrayList<>(orders);
+        remainingOrders.removeIf(order -> order.shard() == metadataShard);
+        List<RowCopy> remainingCopies = new ArrayList<>(rowCopies);
+        while (!remainingCopies.isEmpty()) {
+            Set<Integer> donorShards =
+                    remainingCopies.stream().map(copy -> copy.donor().shard()).collect(Collectors.toSet());
+            List<RowCopy> copies = remainingCopies.stream()
+                    .filter(copy -> !donorShards.contains(copy.child()))
+                    .toList();
+            List<ResetOrder> stageOrders = remainingOrders.stream()
+                    .filter(order -> !donorShards.contains(order.shard()))
+                    .toList();
+            stages.add(new Stage(stageOrders, copies));
+            remainingOrders.removeAll(stageOrders);
+            remainingCopies.removeAll(copies);
+        }
+        stages.add(new Stage(remainingOrders, List.of()));
+        return stages;
     }
 
     private ResetPlan withMapReset(MapReset newMapReset) {
         return new ResetPlan(
                 orders,
                 emptyShards,
+                incompleteShards,
+                waitingShards,
+                rowCopies,
                 unlistedShards,
                 sourceReplicas,
                 erasedReplicas,
@@ -144,8 +207,8 @@ public record ResetPlan(
                 tokenWaitMillis);
     }
 
-    public boolean hasSurvivingEntries(ResetOrder order) {
-        Replica source = sourceReplicas.get(order.shard());
+    public boolean hasSurvivingEntries(int shard) {
+        Replica source = sourceReplicas.get(shard);
         return source != null && source.lastIndex() > 0;
     }
 
@@ -158,6 +221,11 @@ public record ResetPlan(
         return new ResetPlan(
                 orders.stream().filter(order -> shards.contains(order.shard())).toList(),
                 emptyShards.stream().filter(shards::contains).toList(),
+                incompleteShards.stream().filter(shards::contains).toList(),
+                waitingShards,
+                rowCopies.stream()
+                        .filter(copy -> shards.contains(copy.child()) || !hasOrder(copy.child()))
+                        .toList(),
                 shards.contains(metadataShard) ? unlistedShards : List.of(),
                 sourceReplicas.values().stream()
                         .filter(replica -> shards.contains(replica.shard()))
@@ -173,9 +241,18 @@ public record ResetPlan(
 
     /** Returns whether it restarts a shard from an older log than {@code other} does. */
     public boolean hasOlderSourceThan(ResetPlan other) {
-        return sourceReplicas.values().stream()
-                .anyMatch(source ->
-                        LOG_ORDER.compare(source, other.sourceReplicas.getOrDefault(source.shard(), source)) < 0);
+        Map<Integer, Replica> otherSourceByShard = other.collectSourcesAndDonors();
+        // A nearer ancestor has a higher id.
+        Comparator<Replica> order = Comparator.comparingInt(Replica::shard).thenComparing(LOG_ORDER);
+        return collectSourcesAndDonors().entrySet().stream()
+                .anyMatch(entry ->
+                        order.compare(entry.getValue(), otherSourceByShard.getOrDefault(entry.getKey(), entry.getValue())) < 0);
+    }
+
+    private Map<Integer, Replica> collectSourcesAndDonors() {
+        Map<Integer, Replica> replicaByShard = new TreeMap<>(sourceReplicas);
+        rowCopies.forEach(copy -> replicaByShard.put(copy.child(), copy.donor()));
+        return replicaByShard;
     }
 
     /** A lost disk has recorded no outcome since the start of the process that runs in its place. */
@@ -231,9 +308,7 @@ public record ResetPlan(
             return;
         }
         missingNodeIds.addAll(unansweredIds);
-        replicas.stream()
-                .filter(replica -> replica.waitReason() == WaitReason.LOADING_STATE)
-                .forEach(replica -> missingNodeIds.add(replica.nodeId()));
+        addLoadingNodes(replicas);
         // A node creates only its initial replicas on an empty disk, so a shard that has moved may have none that
         // waits.
         if (!hasLostDisks && hasCompleteMajority(voters, replicas)) {
@@ -250,6 +325,12 @@ public record ResetPlan(
         if (replicas.stream().allMatch(replica -> replica.lastIndex() == 0)) {
             emptyShards.add(shard);
         }
+    }
+
+    private void addLoadingNodes(List<Replica> replicas) {
+        replicas.stream()
+                .filter(replica -> replica.waitReason() == WaitReason.LOADING_STATE)
+                .forEach(replica -> missingNodeIds.add(replica.nodeId()));
     }
 
     /** A node that has missed a move can still have a complete replica, which no longer votes. */

@@ -60,26 +60,11 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
             return ResetResult.APPLIED;
         }
         if (!isMetadataOrder(order, map)) {
-            var snapshot = new SnapshotState(
-                    SnapshotState.INITIAL.token(),
-                    order.generation() * IDS_PER_GENERATION,
-                    SnapshotState.Phase.RELEASED,
-                    0,
-                    0);
             ReplicaStatus status = raft.getStatus(order.shard());
-            Stream<Command> commands = Stream.of(
-                    new Command.SetSnapshot(snapshot),
-                    new Command.DropIndexes(GlobalIndexChanges.getFirstId(order.generation())));
             return raft.resetShard(
                     order,
                     Set.of(),
-                    Stream.concat(
-                                    commands,
-                                    ShardCommands.listCommands(
-                                            map, order.shard(), status == null || status.lastIndex() == 0)
-                                            .stream())
-                            .map(ShardReset::encodeCommand)
-                            .toList());
+                    encodeDataCommands(map, order.shard(), order.generation(), status == null || status.lastIndex() == 0));
         }
         // This version supersedes every lost one that a cache or an older disk still holds.
         ClusterMap newMap = GlobalIndexChanges.rebuildIndexes(
@@ -100,7 +85,18 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
                         new Command.Write(TimestampClock.getFirstTimestamp(order.generation()), changes))));
     }
 
-    private boolean isKeyRevoked(ClusterMap map) {
+    /** Returns the commands with which the data shard {@code shard} starts {@code generation}. */
+    static List<byte[]> encodeDataCommands(ClusterMap map, int shard, int generation, boolean isEmpty) {
+        var snapshot = new SnapshotState(
+                SnapshotState.INITIAL.token(), generation * IDS_PER_GENERATION, SnapshotState.Phase.RELEASED, 0, 0);
+        Stream<Command> commands = Stream.of(
+                new Command.SetSnapshot(snapshot), new Command.DropIndexes(GlobalIndexChanges.getFirstId(generation)));
+        return Stream.concat(commands, ShardCommands.listCommands(map, shard, isEmpty).stream())
+                .map(ShardReset::encodeCommand)
+                .toList();
+    }
+
+    public boolean isKeyRevoked(ClusterMap map) {
         return !requesterKey.isSameKey(map.accessKeys().get(requesterKey.id()));
     }
 

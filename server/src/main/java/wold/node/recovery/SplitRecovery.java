@@ -3,6 +3,7 @@ package wold.node.recovery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,8 @@ import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wold.item.HashRange;
 import wold.item.ShardSplit;
 import wold.item.ShardSplit.Phase;
@@ -23,9 +26,17 @@ import wold.transaction.replica.AppliedRange.PastSplit;
 
 /**
  * The part of a {@link ResetPlan} that concerns splits. The map, a parent and its child can each survive from another time, so the longest
- * log of each shard decides whether a split has happened, and which shard has the child's rows.
+ * log of each shard decides whether a split has happened. Any replica of an ancestor can have the child's rows.
  */
 final class SplitRecovery {
+    /**
+     * The nearest ancestor with a child's rows.
+     *
+     * @param donor null if the ancestor's longest log has them, so that its next leader sends them
+     * @param isComplete false if they are only a part of the copy that the ancestor was receiving
+     */
+    private record Origin(int shard, @Nullable Replica donor, boolean isComplete) {}
+
     private final NavigableMap<Integer, ShardSplit> splitByChild = new TreeMap<>();
     private final NavigableMap<Long, Integer> shardByStartHash = new TreeMap<>();
 
@@ -33,6 +44,7 @@ final class SplitRecovery {
     private final NavigableMap<Integer, ReplicaRange> rangeByShard = new TreeMap<>();
 
     private final Map<Integer, Replica> replicaByShard = new HashMap<>();
+    private final Map<Integer, Map<Replica, ReplicaRange>> rangeByReplicaByShard = new HashMap<>();
     private final Set<Integer> abandonedChildren = new TreeSet<>();
     private final int mapGroupCount;
     private final int mapGeneration;
@@ -56,14 +68,15 @@ final class SplitRecovery {
         for (Replica replica : inventory.streamAllReplicas().toList()) {
             int shard = replica.shard();
             Replica previous = replicaByShard.get(shard);
-            if (replica.lastIndex() > 0
-                    && !isOfLostSplit(replica)
-                    && (previous == null || order.compare(replica, previous) > 0)) {
+            if (replica.lastIndex() == 0 || isOfLostSplit(replica)) {
+                continue;
+            }
+            ReplicaRange range =
+                    ranges.getOrDefault(shard, new ReplicaRange(shard, null, List.of(), HashRange.HASH_COUNT, 0, false, null));
+            rangeByReplicaByShard.computeIfAbsent(shard, _ -> new LinkedHashMap<>()).put(replica, range);
+            if (previous == null || order.compare(replica, previous) > 0) {
                 replicaByShard.put(shard, replica);
-                rangeByShard.put(
-                        shard,
-                        ranges.getOrDefault(
-                                shard, new ReplicaRange(shard, null, List.of(), HashRange.HASH_COUNT, null)));
+                rangeByShard.put(shard, range);
             }
         }
     }
@@ -162,7 +175,9 @@ final class SplitRecovery {
             } else if (needsReopening(split, isReset)) {
                 int sourceShard = hasRange(split.child())
                         ? split.parent()
-                        : findSourceShard(split).orElse(split.parent());
+                        : findOrigin(split)
+                                .map(origin -> origin.donor == null ? origin.shard : split.child())
+                                .orElse(split.parent());
                 reopened.add(split.withProgress(Phase.PUBLISHED, findTimestamp(split))
                         .withSourceShard(sourceShard));
             }
@@ -170,10 +185,45 @@ final class SplitRecovery {
         return reopened;
     }
 
-    /** Returns whether {@code shard} is a child that gets its rows from another shard, unless it has a range. */
-    boolean hasSourceShard(int shard) {
+    /** Returns the copies for those of {@code reopenedSplits} that no leader can repeat. */
+    List<RowCopy> listRowCopies(List<ShardSplit> reopenedSplits, int generation) {
+        return reopenedSplits.stream()
+                .filter(ShardSplit::awaitsDonor)
+                .map(split -> new RowCopy(
+                        split.child(),
+                        generation,
+                        findOrigin(split).map(Origin::donor).orElseThrow()))
+                .toList();
+    }
+
+    /** Returns the children that still lack the rows which an interrupted recovery was to copy from a donor. */
+    List<Integer> listWaitingChildren() {
+        return splitByChild.values().stream()
+                .filter(split -> split.awaitsDonor() && !hasRange(split.child()))
+                .map(ShardSplit::child)
+                .toList();
+    }
+
+    /** Returns whether {@code shard} is a child without a range that gets its rows from another shard. */
+    boolean hasOrigin(int shard) {
         ShardSplit split = splitByChild.get(shard);
-        return split != null && findSourceShard(split).isPresent();
+        return split != null && !hasRange(shard) && findOrigin(split).isPresent();
+    }
+
+    /** Returns the ancestors of {@code shard} if it is a child without a range, and otherwise nothing. */
+    Stream<Integer> streamAncestors(int shard) {
+        return hasRange(shard)
+                ? Stream.empty()
+                : Stream.iterate(splitByChild.get(shard), Objects::nonNull, split -> splitByChild.get(split.parent()))
+                        .map(ShardSplit::parent);
+    }
+
+    /** Returns whether {@code shard} is a child that keeps or gets only a part of a copy. */
+    boolean hasIncompleteRows(int shard) {
+        ShardSplit split = splitByChild.get(shard);
+        return split != null
+                && !hasRange(shard)
+                && findOrigin(split).map(origin -> !origin.isComplete).orElse(rangeByShard.containsKey(shard));
     }
 
     /** Returns whether the parent of {@code child} has given up the range, or the child has got it. */
@@ -192,23 +242,40 @@ final class SplitRecovery {
     private boolean needsReopening(ShardSplit split, IntPredicate isReset) {
         if (split.phase() == Phase.FINISHED) {
             return (hasParentRows(split) && (isReset.test(split.parent()) || !hasRange(split.parent())))
-                    || (!hasRange(split.child()) && findSourceShard(split).isPresent());
+                    || (!hasRange(split.child()) && findOrigin(split).isPresent());
         }
         // The partial copy of a child can be all that survives.
         return hasTransferredRange(split) || (rangeByShard.containsKey(split.child()) && !hasParentRows(split));
     }
 
-    /** Returns the nearest ancestor of the child that has its rows. */
-    private Optional<Integer> findSourceShard(ShardSplit split) {
-        return hasParentRows(split)
-                ? Optional.of(split.parent())
-                : Optional.ofNullable(splitByChild.get(split.parent())).flatMap(this::findSourceShard);
+    /** A donor's partial copy does not replace the child's own, unless that is from an interrupted recovery. */
+    private Optional<Origin> findOrigin(ShardSplit split) {
+        ReplicaRange range = rangeByShard.get(split.child());
+        boolean acceptsPartialDonor = range == null || !range.hasImportedRows() || split.awaitsDonor();
+        return searchAncestors(split, false).or(() -> acceptsPartialDonor ? searchAncestors(split, true) : Optional.empty());
+    }
+
+    private Optional<Origin> searchAncestors(ShardSplit split, boolean acceptsPartialDonor) {
+        int parent = split.parent();
+        if (hasParentRows(split)) {
+            return Optional.of(new Origin(parent, null, !hasIncompleteRows(parent)));
+        }
+        ShardSplit parentSplit = splitByChild.get(parent);
+        return rangeByReplicaByShard.getOrDefault(parent, Map.of()).entrySet().stream()
+                .filter(entry -> split.splitHash() < entry.getValue().retainedHash())
+                .filter(entry -> parentSplit == null
+                        || entry.getValue().startHash() != null
+                        || (acceptsPartialDonor && entry.getValue().hasImportedRows()))
+                .map(Map.Entry::getKey)
+                .max(ResetPlan.LOG_ORDER)
+                .map(donor -> new Origin(parent, donor, !acceptsPartialDonor))
+                .or(() -> parentSplit == null ? Optional.empty() : searchAncestors(parentSplit, acceptsPartialDonor));
     }
 
     /** Returns whether the parent has the child's rows, or will get them with its own. */
     private boolean hasParentRows(ShardSplit split) {
         ReplicaRange range = rangeByShard.get(split.parent());
-        return range == null ? hasSourceShard(split.parent()) : split.splitHash() < range.discardedHash();
+        return range == null ? hasOrigin(split.parent()) : split.splitHash() < range.discardedHash();
     }
 
     private boolean hasRange(int shard) {

@@ -9,7 +9,8 @@ public enum ResetResult {
     MAJORITY_INTACT("a majority of its voters has intact disks"),
     SOURCE_BEHIND("another member has a longer log than SourceId"),
     GENERATION_USED("a member has already reached Generation"),
-    SOURCE_NOT_RESET("SourceId has not applied the order");
+    SOURCE_NOT_RESET("SourceId has not applied the order"),
+    DONOR_CHANGED("the replica that had its rows has changed since the plan; run the command again");
 
     private final String description;
 

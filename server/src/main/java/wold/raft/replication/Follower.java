@@ -8,6 +8,7 @@ import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
 import wold.raft.log.RaftLog;
+import wold.raft.recovery.Recovery;
 import wold.raft.recovery.RollbackDetector;
 import wold.runtime.Invariants;
 import wold.runtime.LoopStorage;
@@ -101,7 +102,8 @@ public final class Follower {
     /** Decodes what {@link Progress#sendAppend} encodes. */
     public void handleAppend(int senderId, ByteReader body) {
         if (!acceptLeader(senderId, body.readVarlong(), body.readVarint())
-                || !group.diskFence.observeOwnEpoch(senderId, body.readVarlong())) {
+                || !group.diskFence.observeOwnEpoch(senderId, body.readVarlong())
+                || isRetainingOldState()) {
             return;
         }
         int epoch = body.readVarint();
@@ -166,6 +168,19 @@ public final class Follower {
         group.applier.commitThrough(Math.min(commitIndex, matchIndex));
         hasCaughtUp |= matchIndex >= commitIndex && log.getLastTerm() == group.getTerm();
         group.applier.limitBacklog(body.getPosition() - spanOffset);
+    }
+
+    /**
+     * An old disk counts in no quorum before it has adopted a term, and until then the shard may need a reset. That can need rows which
+     * a catch-up would discard: those of a split's lost child.
+     */
+    private boolean isRetainingOldState() {
+        Recovery recovery = group.getRecovery();
+        return recovery != null
+                && !recovery.hasAdoptedTerm()
+                && group.storage.getHardState().isIncomplete()
+                && matchIndex == 0
+                && log.getLastIndex() > 0;
     }
 
     /** Returns whether a log with this position lacks an entry that is committed here. Terms never decrease along a log. */
@@ -248,7 +263,7 @@ public final class Follower {
         // The check counts the chunk as a contact. Otherwise the stamps that queue behind chunks would look like a
         // silence.
         isLeaderUnverified = true;
-        if (!acceptLeader(senderId, chunk.term())) {
+        if (!acceptLeader(senderId, chunk.term()) || isRetainingOldState()) {
             return;
         }
         if (isSnapshotRedundant(chunk)) {

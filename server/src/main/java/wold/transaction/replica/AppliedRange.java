@@ -50,9 +50,8 @@ public final class AppliedRange {
         return state.getNextSequence(batchSession);
     }
 
-    /** Returns whether the shard, as a child, has applied a batch that can have rows. */
     public boolean hasImportedRows() {
-        return state.nextSequence > 1;
+        return state.hasImportedRows();
     }
 
     public RangeState copyState() {

@@ -40,6 +40,9 @@ public final class RangeState {
     long nextSequence;
     boolean isExpirySuspended;
 
+    /** Is not stored; see {@link #getFirstRepeatedHash}. */
+    private long firstRepeatedHash = HashRange.HASH_COUNT;
+
     /** Passes the state of a new shard if {@code store} has none. */
     public static void loadState(ShardStore store, Consumer<RangeState> callback) {
         store.scan(
@@ -70,13 +73,27 @@ public final class RangeState {
                 .orElse(HashRange.HASH_COUNT);
     }
 
+    /** Returns the first hash of the previewed splits that a reset has added from the map, so that the replica never had their rows. */
+    public long getFirstRepeatedHash() {
+        return firstRepeatedHash;
+    }
+
+    /** Returns whether the shard, as a child, has applied a batch that can have rows. */
+    public boolean hasImportedRows() {
+        return nextSequence > 1;
+    }
+
     /** Applies what {@code command} does to the range and the splits. A repetition of a suffix of the log ends in the same state. */
     public void previewCommand(long index, ByteReader command) {
         switch (CommandCodec.readType(command)) {
             case SET_RANGE -> applyRange(HashRange.readFrom(command));
             case SPLIT -> {
                 Command.Split split = CommandCodec.readSplit(command);
+                int splitCount = pastSplits.size();
                 applySplit(split, index, split.lastBatch());
+                if (pastSplits.size() > splitCount && split.lastBatch().sequence() == SplitBatch.OPENING_SEQUENCE) {
+                    firstRepeatedHash = Math.min(firstRepeatedHash, split.childRange().start());
+                }
             }
             case IMPORT -> {
                 SplitBatch batch = SplitBatch.readFrom(command);

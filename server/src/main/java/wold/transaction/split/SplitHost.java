@@ -22,6 +22,7 @@ public final class SplitHost {
     private @Nullable SplitMap map;
     private @Nullable ShardRanges ranges;
     private List<ShardSplit> unfinishedSplits = List.of();
+    private @Nullable DonorCopy donorCopy;
 
     public SplitHost(SplitContext context) {
         this.context = context;
@@ -39,6 +40,19 @@ public final class SplitHost {
         var child = new SplitChild(context, Objects.requireNonNull(map), replica, state, onActive);
         context.timers().repeatUntil(POLL_MILLIS, child::pollMap);
         return child;
+    }
+
+    /** Starts a copy for {@code split}, unless one is running. It replaces that for another split, because each holds a ledger in memory. */
+    public void continueCopy(ShardSplit split, DonorCopy.Donor donor) {
+        if (donorCopy != null) {
+            if (donorCopy.isRunning() && donorCopy.getChild() == split.child()) {
+                return;
+            }
+            donorCopy.stopCopy();
+        }
+        DonorCopy started = new DonorCopy(context, Objects.requireNonNull(map), split, donor, () -> donorCopy = null);
+        donorCopy = started;
+        started.startCopy();
     }
 
     /** Monitors {@code leader} until its term ends. */

@@ -1,12 +1,14 @@
 package wold.transaction.split;
 
+import static wold.transaction.split.SplitContext.RETRY_DELAY_MILLIS;
+
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.codec.ByteWriter;
-import wold.item.Digest;
 import wold.item.HashRange;
 import wold.item.ShardRanges;
 import wold.item.ShardSplit;
@@ -22,11 +24,12 @@ import wold.transaction.protocol.Result;
 import wold.transaction.protocol.SplitBatch;
 import wold.transaction.replica.AppliedRange.PastSplit;
 import wold.transaction.replica.ShardLeader;
+import wold.transaction.replica.ShardState;
 
 /**
  * Runs one split on its parent's leader, for one term (docs/contributors/splits.md). Nothing before {@link Command.Split} is logged in the
  * parent, so a new leader without that entry serves the whole range, and starts a new session. After a recovery, an earlier ancestor
- * can take the parent's place; it logs no {@code Split}.
+ * can take the parent's place, or the child itself once a {@link DonorCopy} has ended; neither logs {@code Split}.
  */
 final class SplitParent {
     private static final Logger LOGGER = LoggerFactory.getLogger(SplitParent.class);
@@ -42,7 +45,6 @@ final class SplitParent {
     /** Outlasts the restart of a node. */
     private static final int ABANDON_TIMEOUT_MILLIS = 20_000;
 
-    private static final int RETRY_DELAY_MILLIS = 100;
     private static final int ANNOUNCEMENT_INTERVAL_MILLIS = 500;
     private static final int MIN_DRAIN_TIMEOUT_MILLIS = 350;
     private static final int MAX_DRAIN_TIMEOUT_MILLIS = 3_000;
@@ -215,14 +217,22 @@ final class SplitParent {
                         isReported ? onReported : () -> reportPhase(phase, timestamp, onReported)));
     }
 
-    /** Repeats {@code request} until the child has executed it. */
     private void sendRequest(Request request, Consumer<Result> callback) {
-        context.requests().sendRequest(split.child(), request, result -> {
-            if (!(result instanceof Result.Imported || result instanceof Result.Committed)) {
-                runLater(RETRY_DELAY_MILLIS, () -> sendRequest(request, callback));
-            } else if (isRunning()) {
-                callback.accept(result);
-            }
+        context.sendToChild(split.child(), request, this::isRunning, callback);
+    }
+
+    /** Returns an export of the records that may belong to {@code copiedRange}. */
+    static LedgerExport exportRecords(ShardState state, HashRange copiedRange) {
+        return new LedgerExport(
+                state.getLedger(),
+                (token, outcome) -> Outcome.findOwnerHash(token, outcome).stream().allMatch(copiedRange::containsHash));
+    }
+
+    /** Passes the rows and the ledger records of the next batch. */
+    static void readPage(RowExport rows, LedgerExport records, BiConsumer<ByteWriter, byte[]> onRead) {
+        records.readRecords(2 * PAGE_BYTES, ledger -> {
+            var changes = new ByteWriter(0);
+            rows.readRows(changes, ledger.length < PAGE_BYTES ? PAGE_BYTES : 0, () -> onRead.accept(changes, ledger));
         });
     }
 
@@ -264,7 +274,7 @@ final class SplitParent {
     private final class Session {
         private final Position id = leader.getPosition(++sessionCount);
         private final RowExport rows = new RowExport(leader.state, copiedRange);
-        private final LedgerExport records = new LedgerExport(leader.ledger, this::mayBelongToChild);
+        private final LedgerExport records = exportRecords(leader.state, copiedRange);
         private long nextSequence = SplitBatch.OPENING_SEQUENCE + 1;
 
         /** Positive once a drain may start. */
@@ -289,10 +299,6 @@ final class SplitParent {
                     handleReply(result);
                 }
             });
-        }
-
-        private boolean mayBelongToChild(Digest token, byte[] outcome) {
-            return Outcome.findOwnerHash(token, outcome).stream().allMatch(copiedRange::containsHash);
         }
 
         private void recordChange(ItemChange change) {
@@ -338,16 +344,13 @@ final class SplitParent {
         }
 
         private void sendBatch() {
-            records.readRecords(2 * PAGE_BYTES, ledger -> {
-                var changes = new ByteWriter(0);
-                rows.readRows(changes, ledger.length < PAGE_BYTES ? PAGE_BYTES : 0, () -> {
-                    if (isRunning()) {
-                        rows.writeChanges(changes, MAX_CHANGED_BYTES_PER_BATCH);
-                        sendRequest(
-                                new Request.Import(new SplitBatch(id, nextSequence++, changes.toByteArray(), ledger)),
-                                this::handleReply);
-                    }
-                });
+            readPage(rows, records, (changes, ledger) -> {
+                if (isRunning()) {
+                    rows.writeChanges(changes, MAX_CHANGED_BYTES_PER_BATCH);
+                    sendRequest(
+                            new Request.Import(new SplitBatch(id, nextSequence++, changes.toByteArray(), ledger)),
+                            this::handleReply);
+                }
             });
         }
 

@@ -71,7 +71,8 @@ class ResetPlanTest {
                                 List.of(replica),
                                 List.of(),
                                 1L,
-                                null))
+                                null,
+                                false))
                         .toList(),
                 createMembers(RUNNING_IDS),
                 List.of(),
@@ -97,7 +98,8 @@ class ResetPlanTest {
                         List.of(),
                         List.of(),
                         1L,
-                        null))
+                        null,
+                        false))
                 .toList();
     }
 }

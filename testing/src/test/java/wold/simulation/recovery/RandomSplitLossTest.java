@@ -36,7 +36,7 @@ import wold.transaction.replica.ShardState;
 
 /**
  * Shards split and move. Each node then keeps its disk, loses it, or gets an image from a random phase, and the recovery must serve
- * every row of each shard's longest surviving log.
+ * every row of each shard's longest surviving log. It must also serve the first items that any replica of the first shard still has.
  */
 class RandomSplitLossTest {
     private static final int METADATA_SHARD = 1;
@@ -71,7 +71,7 @@ class RandomSplitLossTest {
         var random = new SplittableRandom(seed);
         // The first map that each disk has names the added nodes, which get shards only after splits.
         fixture.addNodes(random.nextInt(3));
-        fixture.writeItems(12);
+        List<String> firstKeys = fixture.writeItems(12);
         recordDiskStates();
         for (int step = 0, stepCount = random.nextInt(1, STEP_COUNT + 1); step < stepCount; step++) {
             runStep(random);
@@ -79,9 +79,15 @@ class RandomSplitLossTest {
 
         List<ReplicaRows> survivors = loseDisks(random, (int) (seed % 8));
         scenario.scheduler.runFor(20 * SECOND);
+        // An intact shard has caught its old replicas up by now.
+        long retainedHash = findRetainedHash();
         fixture.recoverCluster();
 
         Set<ByteBuffer> expectedKeys = selectExpectedKeys(survivors);
+            firstKeys.stream()
+                    .map(scenario.client.model::getEncodedKey)
+                    .filter(key -> Integer.toUnsignedLong((int) KeyLayout.getPrefix(key)) < retainedHash)
+                    .forEach(key -> expectedKeys.add(ByteBuffer.wrap(key)));
         fixture.assertServed(fixture.writeByKey.keySet().stream()
                 .filter(key -> expectedKeys.contains(ByteBuffer.wrap(scenario.client.model.getEncodedKey(key))))
                 .toList());
@@ -163,6 +169,16 @@ class RandomSplitLossTest {
             }
         }
         return keys;
+    }
+
+    /** Returns the hash below which a replica of the first shard has the first items, in its store or its log. */
+    private long findRetainedHash() {
+        return scenario.simulation.inspector.listReplicas(0).stream()
+                .filter(replica -> replica.status().lastIndex() > 0)
+                .map(replica -> replica.loop().getNodeLoop().getTransactions().findState(0))
+                .mapToLong(state -> state.getSplits().copyState().findDiscardedHash())
+                .max()
+                .orElse(0);
     }
 
     private void recordDiskStates() {

@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 import wold.node.recovery.ReplicaInventory;
 import wold.node.recovery.ResetPlan;
+import wold.node.recovery.RowCopy;
 import wold.node.recovery.ShardReset;
+import wold.placement.MapReset;
 import wold.node.recovery.TransactionAudit;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
@@ -58,7 +60,13 @@ public final class ResetDriver {
         plan.orders().forEach(order -> cluster.timestamps.recordReset(order.shard(), order.generation()));
         executeOrders(plan, order -> order.shard() == plan.metadataShard());
         if (plan.unlistedShards().isEmpty()) {
-            executeOrders(plan, order -> order.shard() != plan.metadataShard());
+            if (!plan.waitingShards().isEmpty()) {
+                assertThat(pollCopies(cluster.machines.getFirst(), List.of(), plan.mapReset())).isEmpty();
+            }
+            for (ResetPlan.Stage stage : plan.listDataStages()) {
+                executeOrders(plan, stage.orders()::contains);
+                stage.rowCopies().forEach(copy -> assertThat(executeCopy(copy)).isEmpty());
+            }
             return;
         }
         do {
@@ -85,7 +93,34 @@ public final class ResetDriver {
         }
     }
 
-    private void executeOrders(ResetPlan plan, Predicate<ResetOrder> isSelected) {
+    /** Repeats {@code copy} until it is not pending, and returns its refusal, if any. */
+    List<ResetResult> executeCopy(RowCopy copy) {
+        long deadlineNanos = cluster.scheduler.getNanos() + LIVENESS_TIMEOUT_NANOS;
+        while (true) {
+            List<ResetResult> results = pollCopy(copy);
+            if (!results.contains(ResetResult.PENDING)) {
+                return results;
+            }
+            assertThat(cluster.scheduler.getNanos()).isLessThan(deadlineNanos);
+            cluster.scheduler.runFor(500 * MILLISECOND);
+        }
+    }
+
+    List<ResetResult> pollCopy(RowCopy copy) {
+        return pollCopies(
+                cluster.listMachines(machine -> machine.getId() == copy.donor().nodeId()).getFirst(),
+                List.of(copy),
+                MapReset.DEFAULT);
+    }
+
+    private List<ResetResult> pollCopies(SimulatedMachine machine, List<RowCopy> copies, MapReset mapReset) {
+        var node = machine.getProcess().getNode();
+        var future = node.copyRows(copies, new ShardReset(node.getMap().accessKeys().get("simulation"), mapReset));
+        cluster.scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, future::isDone, () -> "no answer of " + machine);
+        return future.resultNow().stream().map(Map.Entry::getValue).toList();
+    }
+
+    void executeOrders(ResetPlan plan, Predicate<ResetOrder> isSelected) {
         cluster.machines.forEach(
                 machine -> applyOrders(machine, plan, isSelected.and(order -> order.sourceId() == machine.getId())));
         cluster.machines.forEach(machine -> applyOrders(machine, plan, isSelected));

@@ -1,6 +1,8 @@
 package wold.simulation.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
 import static wold.simulation.Scenario.SITE_C;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
@@ -14,7 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.item.HashRange;
 import wold.node.recovery.ResetPlan;
+import wold.node.recovery.RowCopy;
 import wold.node.recovery.ShardReset;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
@@ -120,9 +124,6 @@ class SplitLossTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a recovery uses only the parent's longest log, which has discarded the child's rows",
-            withExceptions = AssertionError.class)
     void copiesTheRowsOfALostChildFromAShorterLogOfItsParent() {
         assertRowsOfALostChildSurvive(true);
     }
@@ -144,6 +145,135 @@ class SplitLossTest {
 
         assertThat(fixture.recoverCluster().emptyShards()).doesNotContain(CHILD);
         fixture.assertServed(keys);
+    }
+
+    @Test
+    void copiesTheRowsOfALostGrandchildFromAShorterLogOfItsGrandparent() {
+        fixture.addNodes(2);
+        Map<SimulatedMachine, SimulatedDisk.Image> imageByMachine = createImages();
+        SimulatedMachine donor = findHolder(PARENT, SITE_C);
+        int grandchild = fixture.splitShard(fixture.splitShard(PARENT));
+        List<SimulatedMachine> survivors = List.of(findHolder(PARENT, SITE_A), findHolder(CHILD, SITE_A), findHolder(METADATA_SHARD, SITE_A));
+        assertThat(fixture.listHolders(grandchild)).doesNotContainAnyElementsOf(survivors);
+        loseDisks(cluster.listMachines(machine -> !survivors.contains(machine)));
+        donor.disk.restoreImage(imageByMachine.get(donor));
+        scenario.scheduler.runFor(20 * SECOND);
+
+        assertThat(fixture.recoverCluster().rowCopies()).extracting(RowCopy::child).containsExactly(grandchild);
+        fixture.assertServed(keys);
+    }
+
+    @Test
+    void keepsTheNewerRowsOfTheParentAndPassesRowsOnToALostGrandchild() {
+        fixture.addNodes(2);
+        Map<SimulatedMachine, SimulatedDisk.Image> imageByMachine = createImages();
+        SimulatedMachine donor = findHolder(PARENT, SITE_C);
+        fixture.splitShard(fixture.splitShard(PARENT));
+        List<String> expectedKeys = new ArrayList<>(keys);
+        fixture.writeItems(20).stream().filter(key -> findOwner(key) == PARENT).forEach(expectedKeys::add);
+        List<SimulatedMachine> survivors = List.of(findHolder(PARENT, SITE_A), findHolder(METADATA_SHARD, SITE_A));
+        loseDisks(cluster.listMachines(machine -> !survivors.contains(machine)));
+        donor.disk.restoreImage(imageByMachine.get(donor));
+        scenario.scheduler.runFor(20 * SECOND);
+
+        ResetPlan plan = fixture.recoverCluster();
+
+        assertThat(plan.rowCopies()).extracting(RowCopy::child).containsExactly(CHILD);
+        assertThat(plan.emptyShards()).isEmpty();
+        assertThat(expectedKeys).hasSizeGreaterThan(keys.size());
+        fixture.assertServed(expectedKeys);
+    }
+
+    /** The only survivor has restarted from a checkpoint that precedes the split. */
+    @Test
+    void copiesTheRowsOfALostChildFromALogWhoseSplitIsNotApplied() {
+        fixture.addNodes(1);
+        Runnable resumeCopy = dropCalls(CHILD);
+        SplitDriver.startSplit(cluster.listLoops().getFirst(), PARENT);
+        scenario.scheduler.runFor(15 * SECOND);
+        SimulatedMachine donor = findHolder(PARENT, SITE_C);
+        assertThat(listSeparateChildHolders()).isNotEmpty();
+        resumeCopy.run();
+        scenario.waitUntil("the donor has discarded the rows", () -> scenario.simulation.inspector.listReplicas(PARENT).stream()
+                .allMatch(replica -> replica.loop().getNodeLoop().getTransactions().findState(PARENT).getSplits()
+                        .hasDiscardedHash(HashRange.HASH_COUNT - 1)));
+        Scenario.killMachine(donor);
+        loseDisks(cluster.listMachines(machine -> !machine.equals(donor)));
+        scenario.scheduler.runFor(SECOND);
+        donor.startProcess();
+        scenario.scheduler.runFor(20 * SECOND);
+
+        assertThat(fixture.recoverCluster().rowCopies()).extracting(RowCopy::child).containsExactly(CHILD);
+        fixture.assertServed(keys);
+    }
+
+    /** {@code stepCount} counts the child's reset, the first batch of its copy, and the whole copy. All nodes then restart. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void completesAnInterruptedCopyFromAShorterLog(int stepCount) {
+        RowCopy copy = resetLostChild();
+        if (stepCount == 2) {
+            int[] batchCount = {0};
+            cluster.faultPoints.armFault(
+                    (_, name, _) -> name.equals("split.afterBatchAppended"), _ -> batchCount[0]++);
+            assertThat(fixture.driver.pollCopy(copy)).containsExactly(ResetResult.PENDING);
+            scenario.waitUntil("the child has a batch", () -> batchCount[0] > 0);
+        } else if (stepCount == 3) {
+            assertThat(fixture.driver.executeCopy(copy)).isEmpty();
+        }
+        cluster.machines.forEach(machine -> machine.killProcess(MILLISECOND));
+        scenario.scheduler.runFor(20 * SECOND);
+
+        ResetPlan plan = fixture.recoverCluster();
+
+        assertThat(plan.waitingShards()).isEqualTo(stepCount == 3 ? List.of() : List.of(CHILD));
+        assertThat(plan.incompleteShards()).isEmpty();
+        fixture.assertServed(keys);
+    }
+
+    @Test
+    void reportsAnIncompleteChildIfItsDonorIsLostDuringTheRecovery() {
+        RowCopy copy = resetLostChild();
+        loseDisks(cluster.listMachines(machine -> machine.getId() == copy.donor().nodeId()));
+        scenario.scheduler.runFor(20 * SECOND);
+        assertThat(fixture.driver.executeCopy(copy)).containsExactly(ResetResult.DONOR_CHANGED);
+
+        assertThat(fixture.recoverCluster().incompleteShards()).containsExactly(CHILD);
+        fixture.assertServed(keys.stream().filter(key -> findOwner(key) == PARENT).toList());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an intact parent catches its old replica up, which discards the rows before a recovery starts",
+            withExceptions = AssertionError.class)
+    void copiesTheRowsOfALostChildFromAnOldReplicaOfAnIntactParent() {
+        loseChild(List.of(SITE_C));
+
+        assertThat(fixture.recoverCluster().emptyShards()).doesNotContain(CHILD);
+    }
+
+    /** Executes the orders that precede the child's copy, and returns that copy. */
+    private RowCopy resetLostChild() {
+        loseChild(List.of(SITE_B, SITE_C));
+        ResetPlan plan = fixture.driver.createPlan();
+        ResetPlan.Stage stage = plan.listDataStages().getFirst();
+        plan.orders().forEach(order -> cluster.timestamps.recordReset(order.shard(), order.generation()));
+        fixture.driver.executeOrders(plan, stage.orders()::contains);
+        scenario.scheduler.runFor(5 * SECOND);
+        return stage.rowCopies().getFirst();
+    }
+
+    /** The parent loses its disks in {@code sites}, and that in site c is restored from before the split. */
+    private void loseChild(List<Integer> sites) {
+        fixture.addNodes(1);
+        Map<SimulatedMachine, SimulatedDisk.Image> imageByMachine = createImages();
+        fixture.splitShard(PARENT);
+        SimulatedMachine donor = findHolder(PARENT, SITE_C);
+        List<SimulatedMachine> lostMachines = new ArrayList<>(listSeparateChildHolders());
+        sites.forEach(site -> lostMachines.add(findHolder(PARENT, site)));
+        loseDisks(lostMachines);
+        donor.disk.restoreImage(imageByMachine.get(donor));
+        scenario.scheduler.runFor(20 * SECOND);
     }
 
     /** The parent's leader survives, and repeats its last request of the split: to the child, or to the metadata group. */

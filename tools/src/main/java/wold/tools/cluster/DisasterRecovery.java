@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,12 +17,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import wold.item.ShardSplit;
 import wold.node.admin.OperatorApi;
 import wold.node.admin.ResetShardsOperation;
 import wold.node.admin.ScanAttemptsOperation;
 import wold.node.recovery.ReplicaInventory;
 import wold.node.recovery.ResetPlan;
+import wold.node.recovery.RowCopy;
 import wold.node.recovery.TransactionAudit;
 import wold.placement.MapReset;
 import wold.raft.recovery.ResetOrder;
@@ -77,19 +81,19 @@ public final class DisasterRecovery {
             try (AdminClient client = new AdminClient(directory.readClusterFile())) {
                 var recovery = new DisasterRecovery(directory, client);
                 ResetPlan plan = recovery.createPlan();
-                if (plan.orders().isEmpty() && !recovery.checkPendingRecovery()) {
+                if (plan.listShards().isEmpty() && !recovery.checkPendingRecovery()) {
                     System.out.println("No shard needs a recovery. Nothing was changed.");
                     return 0;
                 }
                 System.out.println(
-                        plan.orders().isEmpty()
+                        plan.listShards().isEmpty()
                                 ? "An interrupted recovery may have reset shards, and remains to be completed."
                                 : recovery.describePlan(plan, options.keptKeyIds()));
                 if (!options.acceptsDataLoss()) {
                     System.out.println("Nothing was changed. To proceed, add --accept-data-loss.");
                     return 1;
                 }
-                if (plan.orders().isEmpty()) {
+                if (plan.listShards().isEmpty()) {
                     recovery.finishRecovery();
                     System.out.println("Completed the recovery. Every shard serves.");
                     return 0;
@@ -106,7 +110,7 @@ public final class DisasterRecovery {
                     }
                     System.out.println(recovery.reportPartialTransactions(plan));
                     recovery.executePlan(plan, options.keptKeyIds());
-                    System.out.println("Recovered " + plan.orders().size() + " shards. Every shard serves.");
+                    System.out.println("Recovered " + plan.listShards().size() + " shards. Every shard serves.");
                     return 0;
                 }
                 System.out.printf(
@@ -122,6 +126,7 @@ public final class DisasterRecovery {
     private static void requireNoFurtherLoss(ResetPlan previous, ResetPlan plan) {
         if (!collectShards(previous).containsAll(collectShards(plan))
                 || !Set.copyOf(previous.emptyShards()).containsAll(plan.emptyShards())
+                || !Set.copyOf(previous.incompleteShards()).containsAll(plan.incompleteShards())
                 || plan.hasOlderSourceThan(previous)) {
             throw new CommandException("more replicas were lost during the wait. Nothing was changed. Bring their disks"
                     + " back, or accept the new plan by running the command again");
@@ -129,13 +134,13 @@ public final class DisasterRecovery {
     }
 
     private static Set<Integer> collectShards(ResetPlan plan) {
-        return plan.orders().stream().map(ResetOrder::shard).collect(Collectors.toSet());
+        return Set.copyOf(plan.listShards());
     }
 
     /** Changes nothing. Omits shards whose wait ends by itself, and throws if a node that the plan needs is missing. */
     public ResetPlan createPlan() {
         ResetPlan first = fetchPlan();
-        if (first.orders().isEmpty()) {
+        if (first.listShards().isEmpty()) {
             return first;
         }
         LockSupport.parkNanos(CONFIRMATION_DELAY.toNanos());
@@ -144,10 +149,10 @@ public final class DisasterRecovery {
 
     /** Throws if the plan would keep a key that does not exist, or no admin key. */
     public String describePlan(ResetPlan plan, List<String> keptKeyIds) {
-        var text = new StringBuilder(plan.orders().size() + " shards cannot prove that every commit survives.\n");
+        var text = new StringBuilder(plan.listShards().size() + " shards cannot prove that every commit survives.\n");
         Set<Integer> emptyShards = Set.copyOf(plan.emptyShards());
         plan.orders().stream()
-                .filter(plan::hasSurvivingEntries)
+                .filter(order -> plan.hasSurvivingEntries(order.shard()))
                 .collect(Collectors.groupingBy(
                         ResetOrder::sourceId, Collectors.mapping(ResetOrder::shard, Collectors.toList())))
                 .forEach((sourceId, shards) -> text.append("  Restart from the data of %s: %s\n"
@@ -162,18 +167,32 @@ public final class DisasterRecovery {
             text.append("  Add to the cluster map, which has lost their splits: %s\n"
                     .formatted(ClusterStatus.formatShards(plan.unlistedShards())));
         }
-        List<Integer> copiedShards = plan.orders().stream()
-                .filter(order -> !plan.hasSurvivingEntries(order) && !emptyShards.contains(order.shard()))
-                .map(ResetOrder::shard)
-                .toList();
+        List<Integer> copiedShards = new ArrayList<>(plan.listShards());
+        copiedShards.removeIf(shard -> plan.hasSurvivingEntries(shard)
+                || emptyShards.contains(shard)
+                || plan.incompleteShards().contains(shard));
+        for (RowCopy copy : plan.rowCopies()) {
+            copiedShards.remove(Integer.valueOf(copy.child()));
+            text.append("  Copy from the data that %s has of shard %d, without the writes since the split: shard %d\n"
+                    .formatted(getNodeName(copy.donor().nodeId()), copy.donor().shard(), copy.child()));
+        }
         if (!copiedShards.isEmpty()) {
             text.append("  Copy again from the shards from which they were split: %s\n"
                     .formatted(ClusterStatus.formatShards(copiedShards)));
         }
+        if (!plan.incompleteShards().isEmpty()) {
+            text.append("  Restart INCOMPLETE, because only an unfinished copy survives, which can lack any row: %s\n"
+                    .formatted(ClusterStatus.formatShards(plan.incompleteShards())));
+        }
         if (!emptyShards.isEmpty()) {
-            text.append("  Restart EMPTY, because no data survives: %s\n"
+            text.append("  Restart EMPTY, because no usable replica survives: %s\n"
                     .formatted(ClusterStatus.formatShards(plan.emptyShards())));
         }
+        fetchInventories().stream()
+                .filter(ReplicaInventory::hasQuarantinedState)
+                .forEach(inventory -> text.append(
+                        "  Ignore the damaged/ directories of %s, which may have further rows. Copy them first: the node deletes them once its shards serve\n"
+                                .formatted(getNodeName(inventory.nodeId()))));
         findMetadataOrder(plan).ifPresent(order -> text.append(describeRevocations(order, keptKeyIds)));
         return text + """
                 A recovery has these consequences:
@@ -226,10 +245,32 @@ public final class DisasterRecovery {
     /** {@code plan} must have no unlisted shards. Ends with {@link #finishRecovery}. After an interruption, create and execute a new plan. */
     public void executePlan(ResetPlan plan, List<String> keptKeyIds) {
         resetMetadataGroup(plan, keptKeyIds);
-        resetShards(
-                listDataOrders(plan),
-                MapReset.DEFAULT.withReopenedSplits(plan.mapReset().reopenedSplits()));
+        MapReset mapReset = MapReset.DEFAULT.withReopenedSplits(plan.mapReset().reopenedSplits());
+        if (!plan.waitingShards().isEmpty()) {
+            // The plan may have no order that would reopen their splits.
+            int nodeId = fetchInventories().getFirst().nodeId();
+            waitUntil(RESET_TIMEOUT, "the splits are not reopened", () -> sendCopies(nodeId, List.of(), mapReset));
+        }
+        for (ResetPlan.Stage stage : plan.listDataStages()) {
+            resetShards(stage.orders(), mapReset);
+            copyRows(stage.rowCopies());
+        }
         finishRecovery();
+    }
+
+    private void copyRows(List<RowCopy> copies) {
+        Map<Integer, List<RowCopy>> copiesByNodeId = copies.stream()
+                .collect(Collectors.groupingBy(copy -> copy.donor().nodeId(), HashMap::new, Collectors.toList()));
+        waitUntil(SERVING_TIMEOUT, "the rows are not copied", () -> {
+            copiesByNodeId.entrySet().removeIf(entry -> sendCopies(entry.getKey(), entry.getValue(), MapReset.DEFAULT));
+            return copiesByNodeId.isEmpty();
+        });
+    }
+
+    /** Returns whether the node has reopened the splits of {@code mapReset}, and {@code copies} have ended. */
+    private boolean sendCopies(int nodeId, List<RowCopy> copies, MapReset mapReset) {
+        Map<String, Object> request = createSignedRequest(List.of(), mapReset, copies);
+        return callRequiredNode(nodeId, "ResetShards", request, ResetShardsOperation.Reply.class).pendingCount() == 0;
     }
 
     private void resetMetadataGroup(ResetPlan plan, List<String> keptKeyIds) {
@@ -392,15 +433,24 @@ public final class DisasterRecovery {
     }
 
     Map<String, Object> createSignedRequest(List<ResetOrder> orders, MapReset mapReset) {
-        byte[] content =
-                ResetShardsOperation.encodeSignedContent(client.getClusterFile().accessKeyId(), orders, mapReset);
-        return Map.of(
+        return createSignedRequest(orders, mapReset, null);
+    }
+
+    private Map<String, Object> createSignedRequest(
+            List<ResetOrder> orders, MapReset mapReset, @Nullable List<RowCopy> rowCopies) {
+        byte[] content = ResetShardsOperation.encodeSignedContent(
+                client.getClusterFile().accessKeyId(), orders, mapReset, rowCopies);
+        Map<String, Object> request = new HashMap<>(Map.of(
                 "Orders",
                 orders,
                 "MapReset",
                 mapReset,
                 "Signature",
-                CertificateAuthority.signRecovery(directory.getPath(), content));
+                CertificateAuthority.signRecovery(directory.getPath(), content)));
+        if (rowCopies != null) {
+            request.put("RowCopies", rowCopies);
+        }
+        return request;
     }
 
     private <T> List<T> callEachNode(Function<ClusterFile.Node, T> call) {
