@@ -113,6 +113,11 @@ public interface ShardStore {
         /** States that a quorum needs this snapshot, which may then use more of a full disk's reserve. */
         default void markRequired() {}
 
+        /** Returns false if the install depends on the store's rows, and those were written since its start. It must then be aborted. */
+        default boolean canCommit() {
+            return true;
+        }
+
         /**
          * Replaces the store's rows atomically and durably. The caller does not use the store until
          * {@code onInstalled}; callbacks of earlier loads and scans may be dropped.

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.runtime.LoopStorage.Pressure;
+import wold.runtime.Row;
 import wold.runtime.StorageException;
 import wold.storage.engine.SortedFile;
 import wold.storage.environment.StorageSettings;
@@ -58,8 +59,26 @@ class LowSpaceTest {
 
     @Test
     @ExpectedToFail(
-            value = "H23: a snapshot needs space beside the rows that it replaces",
+            value = "H23: the changed rows of a snapshot need space beside those that they replace",
             withExceptions = AssertionError.class)
+    void replacesAShardWhoseChangedRowsExceedTheFreeSpace() {
+        try (StorageTestNode node = startNode()) {
+            writeRows(node, 1);
+            var random = new SplittableRandom(2);
+            for (Row row : node.readRows(1)) {
+                random.nextBytes(row.value());
+                node.getStore(0).put(row.key(), row.value());
+            }
+            node.completeCheckpoint();
+            node.disk.capacityBytes = node.disk.getAllocatedBytes() + SHARD_BYTES / 2;
+            var transfer = new SnapshotTransfer(node, 0, 1);
+            node.runSteps(5000);
+
+            assertThat(transfer.isInstalled).isTrue();
+        }
+    }
+
+    @Test
     void replacesAShardThatIsLargerThanTheFreeSpace() {
         try (StorageTestNode node = startNode()) {
             writeRows(node, 0);

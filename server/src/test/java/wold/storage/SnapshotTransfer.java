@@ -25,7 +25,9 @@ final class SnapshotTransfer {
                 writer.writeChunk(chunk, this::copyChunk);
             } else {
                 reader.close();
-                writer.commit(() -> isInstalled = true);
+                if (writer.canCommit()) {
+                    writer.commit(() -> isInstalled = true);
+                }
             }
         });
     }

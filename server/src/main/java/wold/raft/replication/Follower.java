@@ -297,7 +297,9 @@ public final class Follower {
 
     /** Every chunk before {@code endChunk} has been written. */
     void finishSnapshot(SnapshotReceiver receiver, RaftMessage.SnapshotChunk endChunk) {
-        if (isSnapshotRedundant(endChunk)) {
+        // The install would otherwise write the state after this check.
+        group.applier.saveState();
+        if (isSnapshotRedundant(endChunk) || !receiver.writer.canCommit()) {
             abortSnapshot();
             return;
         }

@@ -55,11 +55,19 @@ public final class RowCache {
         long totalBytes = Math.min(budgetBytes, MAX_RING_BYTES);
         slotCount = Math.max(MIN_SLOT_COUNT, totalBytes / BYTES_PER_SLOT);
         maxEntryCount = slotCount * 3 / 4;
-        // The first few writes would otherwise fault in every page, on a loop.
-        slots = allocator.apply(slotCount * Long.BYTES).fill((byte) 0);
+        slots = allocator.apply(slotCount * Long.BYTES);
         ring = allocator.apply(Math.max(ALIGNMENT_BYTES, totalBytes - slots.byteSize()));
+        // The first few writes would otherwise fault in every page of slots, on a loop.
+        clearEntries();
+    }
+
+    void clearEntries() {
+        slots.fill((byte) 0);
+        entryCount = 0;
+        writeOffset = 0;
         evictionOffset = ring.byteSize();
         lapEnd = ring.byteSize();
+        hasWrapped = false;
     }
 
     /** Returns the value, null if the row is known to be absent, or {@link ShardStore#NOT_CACHED}. */

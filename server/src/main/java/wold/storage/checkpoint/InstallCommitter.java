@@ -2,6 +2,7 @@ package wold.storage.checkpoint;
 
 import java.util.ArrayList;
 import java.util.List;
+import wold.runtime.KeyRange;
 import wold.storage.engine.Engine;
 import wold.storage.engine.SortedFile;
 import wold.storage.engine.StoreMetadata;
@@ -17,7 +18,7 @@ public final class InstallCommitter {
     private long installCount;
 
     /** {@code onDurable} runs on the log executor. */
-    public record Install(int shard, int storeVersion, List<SortedFile> files, Runnable onDurable) {}
+    public record Install(int shard, int storeVersion, List<SortedFile> files, List<KeyRange> deletedRanges, Runnable onDurable) {}
 
     public InstallCommitter(StorageContext context, RecoveredDisk disk) {
         this.context = context;
@@ -50,12 +51,14 @@ public final class InstallCommitter {
         }
         StoreMetadata metadata = engine.getMetadata();
         List<SortedFile> files = new ArrayList<>();
+        List<KeyRange> deletedRanges = new ArrayList<>();
         for (Install install : group) {
             metadata = metadata.withInstall(install.shard(), install.storeVersion());
             files.addAll(install.files());
+            deletedRanges.addAll(install.deletedRanges());
         }
         context.faults().reachFaultPoint("storage.installWritten");
-        engine.commitChanges(files, List.of(), metadata);
+        engine.commitChanges(files, deletedRanges, metadata);
         context.faults().reachFaultPoint("storage.installSynced");
         // Without this frame, a copy of the store from before the install would pass for current.
         log.recordInstalls(

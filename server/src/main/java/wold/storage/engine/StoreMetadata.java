@@ -53,8 +53,10 @@ public record StoreMetadata(
         SortedMap<Integer, Integer> storeVersions = new TreeMap<>(liveStoreVersions);
         storeVersions.put(shard, storeVersion);
         List<KeyRange> ranges = new ArrayList<>(obsoleteRanges);
-        ranges.add(
-                KeyRange.createForPrefix(EngineLayout.createPrefix(shard, liveStoreVersions.getOrDefault(shard, 0))));
+        int liveStoreVersion = liveStoreVersions.getOrDefault(shard, 0);
+        if (storeVersion != liveStoreVersion) {
+            ranges.add(KeyRange.createForPrefix(EngineLayout.createPrefix(shard, liveStoreVersion)));
+        }
         return new StoreMetadata(lineage, checkpoint, installCount + 1, maxReplayBytes, storeVersions, ranges);
     }
 

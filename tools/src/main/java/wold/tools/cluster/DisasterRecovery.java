@@ -173,7 +173,7 @@ public final class DisasterRecovery {
                 || plan.incompleteShards().contains(shard));
         for (RowCopy copy : plan.rowCopies()) {
             copiedShards.remove(Integer.valueOf(copy.child()));
-            text.append("  Copy from the data that %s has of shard %d, without the writes since the split: shard %d\n"
+            text.append("  Copy from the older data that %s has of shard %d: shard %d\n"
                     .formatted(getNodeName(copy.donor().nodeId()), copy.donor().shard(), copy.child()));
         }
         if (!copiedShards.isEmpty()) {
