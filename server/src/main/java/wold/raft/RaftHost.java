@@ -311,6 +311,18 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         return pendingCount;
     }
 
+    /** Returns the highest index that the replica's log is known to have committed. After a restart, the witness knows more than the replica. */
+    public long findCommittedIndex(int shard) {
+        RaftGroup group = findGroup(shard);
+        if (group == null) {
+            return 0;
+        }
+        CommitWitness.Position witnessed = loop.witness.getPosition(shard);
+        return Math.max(
+                group.getCommitIndex(),
+                group.log.hasPosition(witnessed.term(), witnessed.index()) ? witnessed.index() : 0);
+    }
+
     /** {@code command} is valid during the call. */
     public interface CommandVisitor {
         void visitCommand(long term, long index, ByteReader command);

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import wold.node.NodeLoop;
+import wold.raft.ReplicaStatus;
 import wold.transaction.protocol.Position;
 import wold.transaction.replica.AttemptRecords;
 import wold.transaction.replica.AttemptScan;
@@ -28,7 +29,14 @@ public record AttemptQuery(List<Integer> shards, LostEntries lostEntries, Set<Po
     }
 
     private AttemptRecords scanReplica(NodeLoop loop, int shard, Function<byte[], String> formatKey) {
-        var scan = new AttemptScan(shard, lostEntries, attempts, formatKey);
+        ReplicaStatus status = loop.getRaft().getStatus(shard);
+        var scan = new AttemptScan(
+                shard,
+                lostEntries,
+                attempts,
+                formatKey,
+                status == null ? 0 : status.appliedIndex(),
+                loop.getRaft().findCommittedIndex(shard));
         ShardState state = loop.getTransactions().findState(shard);
         if (state != null) {
             scan.addState(state);

@@ -56,13 +56,22 @@ public final class TransactionAudit {
 
     private boolean isTruncated;
 
-    /** {@code queryNode} sends a query to the node with the given id. */
+    /**
+     * Creates an audit of {@code plan}.
+     *
+     * @param completedGeneration the recoveries through it have ended, and have reported their own losses
+     * @param queryNode sends a query to the node with the given id
+     */
     public TransactionAudit(
             ResetPlan plan,
             List<ReplicaInventory> inventories,
+            int completedGeneration,
             BiFunction<Integer, AttemptQuery, List<AttemptRecords>> queryNode) {
         this.queryNode = queryNode;
-        isFirstReset = inventories.stream().allMatch(inventory -> inventory.computeHighestGeneration() == 0);
+        isFirstReset = inventories.stream()
+                .flatMap(ReplicaInventory::streamAllReplicas)
+                .filter(replica -> replica.shard() != plan.metadataShard())
+                .allMatch(replica -> Generations.getGeneration(replica.term()) <= completedGeneration);
         Map<Integer, Integer> sourceIdsByShard =
                 plan.orders().stream().collect(Collectors.toMap(ResetOrder::shard, ResetOrder::sourceId));
         inventories.stream()

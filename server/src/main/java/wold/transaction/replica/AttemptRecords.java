@@ -16,7 +16,7 @@ public record AttemptRecords(
         List<Vote> votes,
         boolean truncated,
         @Nullable ResolvedTime resolvedTime) {
-    /** The replica has applied all writes of {@code shard} through {@code wallMillis}. */
+    /** The replica has all writes of {@code shard} through {@code wallMillis}. */
     public record ResolvedTime(int shard, long wallMillis) {}
 
     /**

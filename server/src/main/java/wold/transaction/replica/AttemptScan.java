@@ -32,6 +32,8 @@ public final class AttemptScan {
     private final LostEntries lostEntries;
     private final Set<Position> requestedAttempts;
     private final Function<byte[], String> formatKey;
+    private final long appliedIndex;
+    private final long committedIndex;
     private final Map<Long, StoredAttempt> attemptsByIndex = new TreeMap<>();
     private final Map<Long, StoredVote> votesByIndex = new TreeMap<>();
     private final List<AttemptRecords.Begin> begins = new ArrayList<>();
@@ -39,8 +41,19 @@ public final class AttemptScan {
     private long resultBytes;
     private AttemptRecords.@Nullable ResolvedTime resolvedTime;
 
+    /** The last committed clock entry that is not applied, until {@link #resolvedTime} includes it. */
+    private Command.@Nullable AdvanceTimestamp clockEntry;
+
+    /** An entry after {@code committedIndex} proves no time: another leader may have committed earlier writes in its place. */
     public AttemptScan(
-            int shard, LostEntries lostEntries, Set<Position> requestedAttempts, Function<byte[], String> formatKey) {
+            int shard,
+            LostEntries lostEntries,
+            Set<Position> requestedAttempts,
+            Function<byte[], String> formatKey,
+            long appliedIndex,
+            long committedIndex) {
+        this.appliedIndex = appliedIndex;
+        this.committedIndex = committedIndex;
         this.shard = shard;
         this.lostEntries = lostEntries;
         this.requestedAttempts = requestedAttempts;
@@ -48,14 +61,8 @@ public final class AttemptScan {
     }
 
     public void addState(ShardState state) {
-        long timestamp = state.computeResolvedTimestamp();
-        AppliedTimestamps timestamps = state.getTimestamps();
-        // The wall time of an earlier generation's timestamp is unknown.
-        if (state.getRange() != null
-                && timestamp != TimestampClock.NO_TIMESTAMP
-                && TimestampClock.getGeneration(timestamp)
-                        == TimestampClock.getGeneration(timestamps.getLastTimestamp())) {
-            resolvedTime = new AttemptRecords.ResolvedTime(shard, timestamps.getWallMillis(timestamp));
+        if (state.getRange() != null) {
+            recordResolvedTime(state.computeResolvedTimestamp(), state.getTimestamps());
         }
         state.listAttempts().forEach(attempt -> attemptsByIndex.put(attempt.index(), attempt));
         state.listVotes().forEach(vote -> votesByIndex.put(vote.index(), vote));
@@ -63,7 +70,15 @@ public final class AttemptScan {
 
     /** Follows {@link #addState}, for each command in log order. The first ones may be part of that state already. */
     public void addCommand(long term, long index, ByteReader command) {
+        if (index > committedIndex) {
+            applyClockEntry();
+        }
         switch (CommandCodec.readType(command)) {
+            case ADVANCE_TIMESTAMP -> {
+                if (index > appliedIndex && index <= committedIndex) {
+                    clockEntry = CommandCodec.readAdvanceTimestamp(command);
+                }
+            }
             case BEGIN ->
                 attemptsByIndex.put(index, new StoredAttempt(term, index, CommandCodec.readBegin(command), null));
             case DECISION -> {
@@ -87,7 +102,31 @@ public final class AttemptScan {
         }
     }
 
+    private void applyClockEntry() {
+        if (clockEntry != null) {
+            var timestamps = new AppliedTimestamps();
+            timestamps.applyClockEntry(clockEntry);
+            recordResolvedTime(
+                    votesByIndex.values().stream()
+                            .filter(stored -> stored.resolution() == Resolution.PENDING)
+                            .mapToLong(stored -> stored.vote().timestamp() - 1)
+                            .reduce(clockEntry.timestamp(), Math::min),
+                    timestamps);
+            clockEntry = null;
+        }
+    }
+
+    private void recordResolvedTime(long timestamp, AppliedTimestamps timestamps) {
+        // The wall time of an earlier generation's timestamp is unknown.
+        if (timestamp > TimestampClock.NO_TIMESTAMP
+                && TimestampClock.getGeneration(timestamp)
+                        == TimestampClock.getGeneration(timestamps.getLastTimestamp())) {
+            resolvedTime = new AttemptRecords.ResolvedTime(shard, timestamps.getWallMillis(timestamp));
+        }
+    }
+
     public AttemptRecords finishScan() {
+        applyClockEntry();
         attemptsByIndex.values().forEach(attempt -> selectBegin(attempt, false));
         votesByIndex.values().forEach(vote -> selectVote(vote, false));
         return new AttemptRecords(begins, votes, resultBytes > MAX_RESULT_BYTES, resolvedTime);

@@ -348,6 +348,68 @@ class LostHistoryTest {
                 .isBetween(completeMillis, partialMillis);
     }
 
+    /** The survivor has no checkpoint, or one that is far older than its log. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 90})
+    void reportsATimeIfTheSurvivorHasRestarted(int uptimeSeconds) {
+        scenario.scheduler.runFor(uptimeSeconds * SECOND);
+        assertTimeSeparatesTransactions(0, true);
+    }
+
+    @Test
+    void reportsATimeAfterACompletedRecovery() {
+        loseHistory(() -> {}, 0, 1);
+        driver.executePlan(driver.createPlan());
+        scenario.simulation.waitUntilQuiescent();
+        assertTimeSeparatesTransactions(1, false);
+    }
+
+    /** The deposed leader has logged its clock after its successor committed a write that is lost. */
+    @Test
+    void reportsNoTimeFromTheUncommittedEntriesOfARestartedLeader() {
+        scenario.scheduler.runFor(5 * SECOND);
+        SimulatedMachine leader = scenario.getLeader(COORDINATOR_SHARD);
+        long isolationMillis = readWallMillis();
+        long isolationIndex = scenario.getStatus(leader, COORDINATOR_SHARD).lastIndex();
+        Runnable endIsolation = cluster.isolateSite(leader.site);
+        scenario.scheduler.runFor(10 * SECOND);
+        assertThat(scenario.getStatus(leader, COORDINATOR_SHARD).lastIndex()).isGreaterThan(isolationIndex);
+        leader.killProcess(MILLISECOND);
+        for (int site = 0; site < 3; site++) {
+            if (site != leader.site) {
+                cluster.listSite(site).getFirst().unmountDisk(true, MILLISECOND);
+            }
+        }
+        scenario.scheduler.runFor(SECOND);
+        endIsolation.run();
+        scenario.scheduler.runFor(5 * SECOND);
+
+        assertThat(driver.auditTransactions(driver.createPlan()).completeMillis())
+                .isLessThanOrEqualTo(isolationMillis);
+    }
+
+    private void assertTimeSeparatesTransactions(int completedGeneration, boolean restartsSurvivor) {
+        scenario.commitWrite(SITE_A, scenario.createTransaction(lostKey, survivingKey));
+        long completeMillis = readWallMillis();
+        scenario.scheduler.runFor(3 * SECOND);
+        long partialMillis = readWallMillis();
+        loseHistory(
+                () -> {
+                    if (restartsSurvivor) {
+                        cluster.listSite(SITE_C).getFirst().killProcess(MILLISECOND);
+                    }
+                    scenario.commitWrite(SITE_A, scenario.createTransaction(lostKey, survivingKey));
+                },
+                0);
+
+        assertThat(driver.auditTransactions(driver.createPlan(), completedGeneration).completeMillis())
+                .isBetween(completeMillis, partialMillis);
+    }
+
+    private long readWallMillis() {
+        return callLoop((loop, answer) -> answer.accept(loop.getContext().clock().getWallMillis()));
+    }
+
     /** The shard of the interrupted run may have lost earlier commits than the remaining one. */
     @Test
     void reportsNoTimeAfterAnInterruptedRecovery() {

@@ -62,7 +62,10 @@ class RandomSplitLossTest {
     private final Map<SimulatedMachine, List<DiskState>> statesByMachine = new LinkedHashMap<>();
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(Long.getLong("wold.firstSeed", 1), Long.getLong("wold.seedCount", 24));
+        // The last two need a copy from a shorter log.
+        return LongStream.concat(
+                LongStream.rangeClosed(Long.getLong("wold.firstSeed", 1), Long.getLong("wold.seedCount", 24)),
+                LongStream.of(39, 47));
     }
 
     @ParameterizedTest

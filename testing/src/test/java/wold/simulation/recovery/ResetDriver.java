@@ -34,7 +34,11 @@ public final class ResetDriver {
 
     /** The report has each key in hexadecimal. */
     TransactionAudit.Report auditTransactions(ResetPlan plan) {
-        return new TransactionAudit(plan, listInventories(), (nodeId, query) -> {
+        return auditTransactions(plan, 0);
+    }
+
+    TransactionAudit.Report auditTransactions(ResetPlan plan, int completedGeneration) {
+        return new TransactionAudit(plan, listInventories(), completedGeneration, (nodeId, query) -> {
                     var future = cluster.listMachines(machine -> machine.getId() == nodeId)
                             .getFirst()
                             .getProcess()

@@ -17,9 +17,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.HashRange;
+import wold.node.Node;
 import wold.node.recovery.ResetPlan;
 import wold.node.recovery.RowCopy;
 import wold.node.recovery.ShardReset;
+import wold.placement.MapReset;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
 import wold.simulation.Scenario;
@@ -250,6 +252,26 @@ class SplitLossTest {
         loseChild(List.of(SITE_C));
 
         assertThat(fixture.recoverCluster().emptyShards()).doesNotContain(CHILD);
+    }
+
+    /** The reset of the metadata group can add that child. */
+    @Test
+    void delaysTheOrderForAnUnknownChildUntilTheNodeHasReadTheMap() {
+        SimulatedMachine machine = findHolder(PARENT, SITE_C);
+        Node node = machine.getProcess().getNode();
+        var reset = new ShardReset(node.getMap().accessKeys().get("simulation"), MapReset.DEFAULT);
+        List<Integer> voters = fixture.listHolders(PARENT).stream().map(SimulatedMachine::getId).toList();
+        List<ResetOrder> orders = List.of(new ResetOrder(CHILD, 1, machine.getId(), voters));
+        Runnable endIsolation = cluster.isolateSite(SITE_C);
+        var isolatedResult = node.resetShards(orders, reset);
+        scenario.waitUntil("the isolated node answers", isolatedResult::isDone);
+        endIsolation.run();
+        scenario.scheduler.runFor(10 * SECOND);
+        var connectedResult = node.resetShards(orders, reset);
+        scenario.waitUntil("the connected node answers", connectedResult::isDone);
+
+        assertThat(isolatedResult).isCompletedWithValue(List.of(Map.entry(CHILD, ResetResult.PENDING)));
+        assertThat(connectedResult.exceptionNow()).hasMessageContaining("is not below groupCount");
     }
 
     /** Executes the orders that precede the child's copy, and returns that copy. */

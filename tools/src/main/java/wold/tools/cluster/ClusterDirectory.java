@@ -186,6 +186,11 @@ public final class ClusterDirectory {
         return readGeneration(path.resolve(RECOVERY_PENDING_FILE));
     }
 
+    /** Returns the generation through which all recoveries have ended. */
+    int readCompletedGeneration() {
+        return isRecoveryPending() ? Math.max(0, readPendingGeneration() - 1) : readUsedGeneration();
+    }
+
     private static int readGeneration(Path file) {
         try {
             return Files.notExists(file)

@@ -213,6 +213,7 @@ public final class DisasterRecovery {
         TransactionAudit.Report report = new TransactionAudit(
                         plan,
                         fetchInventories(),
+                        directory.readCompletedGeneration(),
                         (nodeId, query) -> List.of(callRequiredNode(
                                 nodeId,
                                 "ScanAttempts",
@@ -436,7 +437,7 @@ public final class DisasterRecovery {
         return createSignedRequest(orders, mapReset, null);
     }
 
-    private Map<String, Object> createSignedRequest(
+    Map<String, Object> createSignedRequest(
             List<ResetOrder> orders, MapReset mapReset, @Nullable List<RowCopy> rowCopies) {
         byte[] content = ResetShardsOperation.encodeSignedContent(
                 client.getClusterFile().accessKeyId(), orders, mapReset, rowCopies);

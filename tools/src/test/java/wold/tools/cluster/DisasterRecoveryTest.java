@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wold.item.ShardSplit;
+import wold.placement.MapReset;
 import wold.tools.Main;
 
 /** Recoveries that are interrupted, run concurrently, or follow a change of the members. */
@@ -47,6 +50,33 @@ class DisasterRecoveryTest extends RecoveryClusterFixture {
         cluster.endIsolation();
         assertThat(exitCode.get()).isZero();
         assertThat(hasEnded).isFalse();
+    }
+
+    /** The child has a leader, which does not show that it has its rows. */
+    @Test
+    void returnsOnlyOnceNoSplitIsPublished() throws Exception {
+        waitUntil(ClusterStatus::isSettled);
+        client.callCluster("SplitShard", Map.of("Shard", 0));
+        waitUntil(_ -> client.fetchCurrentPlacement().splits().stream()
+                .anyMatch(split -> split.phase() == ShardSplit.Phase.FINISHED));
+        ShardSplit split = client.fetchCurrentPlacement().splits().getFirst();
+        // No shard has that id, so none ends the split.
+        reopenSplit(split.withSourceShard(split.child() + 1));
+        markRecoveryAsInterrupted();
+
+        var exitCode = new FutureTask<Integer>(this::runRecovery);
+        boolean hasEnded = Thread.ofPlatform().start(exitCode).join(Duration.ofSeconds(4));
+        reopenSplit(split);
+
+        assertThat(exitCode.get()).isZero();
+        assertThat(hasEnded).isFalse();
+        assertThat(client.fetchCurrentPlacement().splits()).containsExactly(split);
+    }
+
+    private void reopenSplit(ShardSplit split) {
+        Map<String, Object> request = new DisasterRecovery(new ClusterDirectory(directory), client)
+                .createSignedRequest(List.of(), MapReset.DEFAULT.withReopenedSplits(List.of(split)), List.of());
+        waitUntil(_ -> client.callCluster("ResetShards", request).required("PendingCount").asInt() == 0);
     }
 
     @Test

@@ -10,13 +10,21 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 import wold.node.config.NodeConfig;
 import wold.node.recovery.ResetPlan;
 import wold.placement.MapReset;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.node.recovery.ReplicaInventory;
+import wold.node.recovery.RowCopy;
+import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.recovery.ResetOrder;
+import wold.raft.recovery.ResetResult;
+import wold.transaction.replica.AttemptRecords;
+import wold.transaction.replica.LostEntries;
 
 /** The keys that may order a recovery, and those that survive it. */
 class RecoveryAuthorizationTest extends RecoveryClusterFixture {
@@ -87,6 +95,35 @@ class RecoveryAuthorizationTest extends RecoveryClusterFixture {
         assertThatThrownBy(() -> client.callCluster("ResetShards", alteredRequest))
                 .hasMessageContaining("needs the Signature");
         assertThat(runRecovery("--skip-token-wait")).isZero();
+    }
+
+    @Test
+    void acceptsOnlyTheRowCopiesThatAreSigned() {
+        var donor = new ReplicaInventory.Replica(1, 0, 1, 1, 1, false, false, WaitReason.ELECTION, Map.of(1, 2, 2, 2));
+        var request = new HashMap<>(new DisasterRecovery(new ClusterDirectory(directory), client)
+                .createSignedRequest(List.of(), MapReset.DEFAULT, List.of(new RowCopy(1, 1, donor))));
+        waitUntil(ClusterStatus::isSettled);
+        assertThatThrownBy(() -> client.callCluster("ResetShards", request))
+                .hasMessageContaining(ResetResult.DONOR_CHANGED.getDescription());
+
+        request.put("RowCopies", List.of(new RowCopy(2, 1, donor)));
+        assertThatThrownBy(() -> client.callCluster("ResetShards", request))
+                .hasMessageContaining("needs the Signature");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the command of 0.4.0 does not sign ScanAttempts, and no quorum can confirm its key",
+            withExceptions = IOException.class)
+    void answersTheScanAttemptsOfRelease040WithoutTheMetadataGroup() throws IOException {
+        Stream.of("a0", "b0").forEach(cluster::killNode);
+
+        assertThat(client.sendOperation(
+                        cluster.getClusterFile().nodes().getLast(),
+                        "ScanAttempts",
+                        Map.of("Shards", List.of(0), "Attempts", List.of(), "LostEntries", new LostEntries(Map.of())),
+                        AttemptRecords[].class))
+                .hasSize(1);
     }
 
     @Test
