@@ -40,12 +40,6 @@ The free space that the simulator's `Space.LOW` reports is a parameter, 0 by def
 **Cost.** A full follower falls behind at once, and not after 512 MiB, so a site's failure then waits for its catch-up. While a paused follower lacks deletions and
 half of its reserve, each shard tries a snapshot every 30 s. Each node has 8 MiB less space.
 
-**Open.** A snapshot needs space beside the rows that it replaces (`LowSpaceTest.replacesAShardThatIsLargerThanTheFreeSpace`, expected to fail). Erasing the
-replica first was rejected, since a full node must keep its data. Two further designs were examined, and not built:
-
-- Erasing only while both other voters are current loses no commit at that moment. But the follower is needed only once another site is down, and erasing then leaves one copy. If the snapshot still does not fit, the shard has two copies until space is added.
-- Writing only the rows that differ, as the newest file of the same store version, is safe and fits if few rows have changed. But the row cache and the write buffers drop a replica's rows only through a new version, and a snapshot file has no deletions.
-
 ## Regression: a paused follower stopped reads
 
 **Found by** a model tester (storage): `paused_follower_stops_reads`. A follower with 55 MiB free missed 3 MB, and every read timed out once another site was down.
@@ -83,3 +77,20 @@ snapshot, including one for missed deletions, and returns to the log if the snap
 2 of 2 runs, without a snapshot. `paused_follower_stops_reads` and the run with 25 MiB free still pass.
 
 **Cost.** One small message per dropped append. The other members keep the backlog until the snapshot is installed, within the usual limits of the spilled log.
+
+## A snapshot that is larger than the free space
+
+**Symptom.** A follower had a shard of 380 MiB and 150 MiB free, and missed 30 MiB that no log still had. Once another site was down, no read succeeded in 120 s (`full_disk_snapshot`).
+
+**Cause.** A snapshot needed space beside the rows that it replaces.
+
+**Fix.** If a second copy would not fit, the follower compares the snapshot with its own rows, and writes only the differences, as the newest file of the live store version (`SnapshotDelta`). The old rows stay valid until one manifest
+adds that file, so no copy of a commit is given up. It needs a store without buffered rows, and is aborted by any write to it. Replicas divide stream records into different rows, so the first new row can repeat records; readers of both releases skip them.
+The script now reads after 6 s, and finds every item and stream record.
+
+**Tests,** which fail without the delta: `LowSpaceTest.replacesAShardThatIsLargerThanTheFreeSpace`, formerly an expected failure, `SnapshotDeltaTest` and `FullDiskCatchUpTest`.
+
+**Cost.** The whole snapshot is still sent, the follower reads its own rows once, and the install empties the row cache of its loop. No format or message has changed.
+
+**Open.** The changed rows themselves need space (`LowSpaceTest.replacesAShardWhoseChangedRowsExceedTheFreeSpace`, expected to fail). Only giving up the old rows first would avoid that. The follower
+is needed only once another site is down, and erasing it then leaves one copy of each commit.

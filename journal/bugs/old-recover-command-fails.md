@@ -6,8 +6,9 @@
 
 **Cause.** The old command does not sign `ScanAttempts`, and without a quorum the node cannot verify that its access key is current.
 
-**Fix.** None in the code: an answer without that proof would let a revoked key read transactions. The upgrade steps name the command to use.
+**Fix.** None in the code: an answer without that proof would let a revoked key read transactions. An answer without records would let the old command proceed, and erase the only list of partial transactions.
+The upgrade steps name the command to use.
 
-**Test.** None.
+**Test.** `RecoveryAuthorizationTest.answersTheScanAttemptsOfRelease040WithoutTheMetadataGroup` is expected to fail.
 
 **Cost.** None.

@@ -12,7 +12,6 @@ caused [a range without a shard](recovery-lacks-split.md) and [a child that wait
 **Tests.** `SplitLossTest.copiesTheRowsOfALostGrandchildFromItsGrandparent` failed before. `RandomSplitLossTest` gives each node its current disk, an empty one or an image from a phase of a split or a move,
 for each set of lost sites. It checks the rows of each shard's longest log, their ledger records, and a stream of later writes.
 
-**Limits.** The rows of a shorter log are not used, nor is a partial copy whose parent survives. The order of such rows relative to the chosen ones is unknown.
-`SplitLossTest.copiesTheRowsOfALostChildFromAShorterLogOfItsParent` is expected to fail.
+**Limits.** See [the rows of shorter logs](recovery-ignores-older-replica.md).
 
 **Cost.** One byte per split in map format 5, so the fix needs `finalize`. `DescribeReplicas` reads the log of each replica without a leader.

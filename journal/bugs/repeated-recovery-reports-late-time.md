@@ -6,8 +6,8 @@
 
 **Cause.** The time came from the shards of the second plan only.
 
-**Fix.** No time is printed if any shard was reset before. The first version compared only the generations of the sources, which a second tester found equal after another interruption.
+**Fix.** No time is printed if a recovery that has not ended has reset a data shard. The first version compared only the generations of the sources, which a second tester found equal after another interruption.
 
 **Test.** `LostHistoryTest.reportsNoTimeAfterAnInterruptedRecovery` and `reportsNoTimeInARecoveryAfterAResetOfAllShards`.
 
-**Cost.** Nor is one printed after an earlier, complete recovery.
+**Cost.** None: the interrupted run has printed its own time.

@@ -231,8 +231,12 @@ public final class Node implements AutoCloseable {
                         .thenCompose(ranges -> {
                             var result = new CompletableFuture<NodeStatus>();
                             collectStatus(result::complete);
-                            return result.thenApply(
-                                    status -> ReplicaInventory.createFrom(status, map, ranges, getUptimeMillis(), getKeyRotation().hasQuarantinedState()));
+                            return result.thenApply(status -> ReplicaInventory.createFrom(
+                                    status,
+                                    map,
+                                    ranges,
+                                    getUptimeMillis(),
+                                    getKeyRotation().hasQuarantinedState()));
                         }));
     }
 

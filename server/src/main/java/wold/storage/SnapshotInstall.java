@@ -184,7 +184,8 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private boolean hasSpace(long freeBytes, long snapshotBytes) {
         long reserveBytes = rows.context.settings().reserveBytes();
         int minReservePercent = isRequired ? LoopStorage.CHECKPOINT_RESERVE_PERCENT : LoopStorage.MIN_RESERVE_PERCENT;
-        long minFreeBytes = delta == null && snapshotBytes < base.rowBytes / 2 ? 0 : reserveBytes * minReservePercent / 100;
+        long minFreeBytes =
+                delta == null && snapshotBytes < base.rowBytes / 2 ? 0 : reserveBytes * minReservePercent / 100;
         return freeBytes >= reserveBytes * LoopStorage.LOW_RESERVE_PERCENT / 100
                 || snapshotBytes <= freeBytes - minFreeBytes;
     }
@@ -232,8 +233,12 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
                 .monitor()
                 .submitTask(
                         rows.context.environment().maintenanceExecutor(),
-                        () -> committer.commitInstall(
-                                new InstallCommitter.Install(shard, storeVersion, writer.finishFiles(), currentDelta == null ? List.of() : currentDelta.listDeletedRanges(), onDurable)));
+                        () -> committer.commitInstall(new InstallCommitter.Install(
+                                shard,
+                                storeVersion,
+                                writer.finishFiles(),
+                                currentDelta == null ? List.of() : currentDelta.listDeletedRanges(),
+                                onDurable)));
     }
 
     @Override

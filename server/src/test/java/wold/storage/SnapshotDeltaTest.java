@@ -199,10 +199,12 @@ class SnapshotDeltaTest {
             keys.add(createKey(tableId, -1));
         }
         List<List<String>> results = new ArrayList<>();
-        store.load(keys, () -> results.add(keys.stream()
-                .filter(key -> store.get(key) != null)
-                .map(key -> formatRow(new Row(key, store.get(key))))
-                .toList()));
+        store.load(
+                keys,
+                () -> results.add(keys.stream()
+                        .filter(key -> store.get(key) != null)
+                        .map(key -> formatRow(new Row(key, store.get(key))))
+                        .toList()));
         node.runUntil(() -> !results.isEmpty());
 
         assertThat(results.getFirst()).isEqualTo(expectedRows);
@@ -211,7 +213,8 @@ class SnapshotDeltaTest {
 
     private void appendSeriesRows(int shard, int seriesId, int... ordinals) {
         for (int ordinal : ordinals) {
-            node.getStore(shard).appendSeriesRow(SeriesKeys.createKey(seriesId, 5, ordinal), new byte[] {(byte) ordinal}, 1);
+            node.getStore(shard)
+                    .appendSeriesRow(SeriesKeys.createKey(seriesId, 5, ordinal), new byte[] {(byte) ordinal}, 1);
         }
     }
 
@@ -228,11 +231,15 @@ class SnapshotDeltaTest {
     }
 
     private static String formatRow(Row row) {
-        return HexFormat.of().formatHex(row.key()) + "=" + ByteBuffer.wrap(row.value()).hashCode();
+        return HexFormat.of().formatHex(row.key()) + "="
+                + ByteBuffer.wrap(row.value()).hashCode();
     }
 
     private static byte[] createKey(int tableId, int index) {
-        return ByteBuffer.allocate(2 * Integer.BYTES).putInt(tableId).putInt(index).array();
+        return ByteBuffer.allocate(2 * Integer.BYTES)
+                .putInt(tableId)
+                .putInt(index)
+                .array();
     }
 
     private static byte[] createValue(SplittableRandom source) {

@@ -1,6 +1,5 @@
 package wold.node.admin;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,11 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
      * @param rowCopies if not null, the node executes these instead of {@code orders}; see {@link Node#copyRows}
      * @param signature the {@link RecoveryAuthority}'s signature of {@link #encodeSignedContent}
      */
-    public record Request(List<ResetOrder> orders, @Nullable MapReset mapReset, @Nullable List<RowCopy> rowCopies, byte @Nullable [] signature) {
+    public record Request(
+            List<ResetOrder> orders,
+            @Nullable MapReset mapReset,
+            @Nullable List<RowCopy> rowCopies,
+            byte @Nullable [] signature) {
         public Request {
             orders = List.copyOf(orders);
             rowCopies = rowCopies == null ? null : List.copyOf(rowCopies);
@@ -58,16 +61,18 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
 
     /** Includes {@code requesterKeyId}, because that key stays valid after the recovery. */
     public static byte[] encodeSignedContent(
-            String requesterKeyId, List<ResetOrder> orders, @Nullable MapReset mapReset, @Nullable List<RowCopy> rowCopies) {
-        List<@Nullable Object> content = new ArrayList<>(Arrays.asList("ResetShards", requesterKeyId, orders, mapReset));
-        // Release 0.4.0 verifies only the elements above.
-        if (rowCopies != null) {
-            content.add(rowCopies);
-        }
+            String requesterKeyId,
+            List<ResetOrder> orders,
+            @Nullable MapReset mapReset,
+            @Nullable List<RowCopy> rowCopies) {
         return OperatorApi.MAPPER
                 .writer()
                 .with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-                .writeValueAsBytes(content);
+                .writeValueAsBytes(
+                        // Release 0.4.0 verifies the form without rowCopies.
+                        rowCopies == null
+                                ? Arrays.asList("ResetShards", requesterKeyId, orders, mapReset)
+                                : Arrays.asList("ResetShards", requesterKeyId, orders, mapReset, rowCopies));
     }
 
     /** The caller repeats the request until {@code pendingCount} is 0. */
@@ -98,14 +103,17 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
             }
             if (request.signature() == null
                     || !authority.hasSigned(
-                            encodeSignedContent(requesterKey.id(), request.orders(), request.mapReset(), request.rowCopies()),
+                            encodeSignedContent(
+                                    requesterKey.id(), request.orders(), request.mapReset(), request.rowCopies()),
                             request.signature())) {
                 callback.accept(UNSIGNED);
                 return;
             }
             var reset = new ShardReset(requesterKey, Objects.requireNonNullElse(request.mapReset(), MapReset.DEFAULT));
             List<RowCopy> copies = request.rowCopies();
-            var _ = (copies == null ? node.resetShards(request.orders(), reset).thenApply(ResetShardsOperation::logResults) : node.copyRows(copies, reset))
+            var _ = (copies == null
+                            ? node.resetShards(request.orders(), reset).thenApply(ResetShardsOperation::logResults)
+                            : node.copyRows(copies, reset))
                     .thenApply(ResetShardsOperation::createResponse)
                     .exceptionally(failure -> createValidationError(Objects.requireNonNull(failure.getCause())))
                     .thenAccept(callback);
@@ -137,7 +145,9 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
                         + entry.getValue().getDescription());
             }
         }
-        var reply = new Reply(results.stream().filter(entry -> entry.getValue() == ResetResult.PENDING).count());
+        var reply = new Reply(results.stream()
+                .filter(entry -> entry.getValue() == ResetResult.PENDING)
+                .count());
         return Response.createJson(200, OperatorApi.MAPPER.writeValueAsBytes(reply));
     }
 }

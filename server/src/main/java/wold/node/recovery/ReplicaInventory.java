@@ -144,7 +144,11 @@ public record ReplicaInventory(
     }
 
     public static ReplicaInventory createFrom(
-            NodeStatus status, ClusterMap map, List<ReplicaRange> ranges, long uptimeMillis, boolean hasQuarantinedState) {
+            NodeStatus status,
+            ClusterMap map,
+            List<ReplicaRange> ranges,
+            long uptimeMillis,
+            boolean hasQuarantinedState) {
         int nodeId = status.self().id();
         Topology topology = map.topology();
         return new ReplicaInventory(

@@ -245,8 +245,9 @@ public record ResetPlan(
         // A nearer ancestor has a higher id.
         Comparator<Replica> order = Comparator.comparingInt(Replica::shard).thenComparing(LOG_ORDER);
         return collectSourcesAndDonors().entrySet().stream()
-                .anyMatch(entry ->
-                        order.compare(entry.getValue(), otherSourceByShard.getOrDefault(entry.getKey(), entry.getValue())) < 0);
+                .anyMatch(entry -> order.compare(
+                                entry.getValue(), otherSourceByShard.getOrDefault(entry.getKey(), entry.getValue()))
+                        < 0);
     }
 
     private Map<Integer, Replica> collectSourcesAndDonors() {

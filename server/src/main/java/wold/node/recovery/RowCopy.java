@@ -30,7 +30,8 @@ public record RowCopy(int child, int generation, Replica donor) {
     }
 
     /** Advances the first unfinished one of {@code copies} whose donors {@code loop} owns. The result has an entry for that one, if any. */
-    public static List<Map.Entry<Integer, ResetResult>> pollCopies(List<RowCopy> copies, NodeLoop loop, ClusterMap map) {
+    public static List<Map.Entry<Integer, ResetResult>> pollCopies(
+            List<RowCopy> copies, NodeLoop loop, ClusterMap map) {
         return copies.stream()
                 .filter(copy -> loop.ownsShard(copy.donor.shard()) && !copy.isFinished(map))
                 .findFirst()
@@ -65,10 +66,7 @@ public record RowCopy(int child, int generation, Replica donor) {
                 .continueCopy(
                         split,
                         new LocalDonor(
-                                loop,
-                                status,
-                                state,
-                                ShardReset.encodeDataCommands(map, child, generation, false)));
+                                loop, status, state, ShardReset.encodeDataCommands(map, child, generation, false)));
         return ResetResult.PENDING;
     }
 
@@ -100,8 +98,8 @@ public record RowCopy(int child, int generation, Replica donor) {
                     target.applyCommand(term, index, command, status.lastIndex());
                 }
             });
-            resetCommands.forEach(command ->
-                    target.applyCommand(status.lastTerm(), status.lastIndex(), new ByteReader(command), 0));
+            resetCommands.forEach(
+                    command -> target.applyCommand(status.lastTerm(), status.lastIndex(), new ByteReader(command), 0));
         }
     }
 }

@@ -64,7 +64,8 @@ public record ShardReset(AccessKey requesterKey, MapReset mapReset) {
             return raft.resetShard(
                     order,
                     Set.of(),
-                    encodeDataCommands(map, order.shard(), order.generation(), status == null || status.lastIndex() == 0));
+                    encodeDataCommands(
+                            map, order.shard(), order.generation(), status == null || status.lastIndex() == 0));
         }
         // This version supersedes every lost one that a cache or an older disk still holds.
         ClusterMap newMap = GlobalIndexChanges.rebuildIndexes(

@@ -71,9 +71,11 @@ final class SplitRecovery {
             if (replica.lastIndex() == 0 || isOfLostSplit(replica)) {
                 continue;
             }
-            ReplicaRange range =
-                    ranges.getOrDefault(shard, new ReplicaRange(shard, null, List.of(), HashRange.HASH_COUNT, 0, false, null));
-            rangeByReplicaByShard.computeIfAbsent(shard, _ -> new LinkedHashMap<>()).put(replica, range);
+            ReplicaRange range = ranges.getOrDefault(
+                    shard, new ReplicaRange(shard, null, List.of(), HashRange.HASH_COUNT, 0, false, null));
+            rangeByReplicaByShard
+                    .computeIfAbsent(shard, _ -> new LinkedHashMap<>())
+                    .put(replica, range);
             if (previous == null || order.compare(replica, previous) > 0) {
                 replicaByShard.put(shard, replica);
                 rangeByShard.put(shard, range);
@@ -212,10 +214,13 @@ final class SplitRecovery {
 
     /** Returns the ancestors of {@code shard} if it is a child without a range, and otherwise nothing. */
     Stream<Integer> streamAncestors(int shard) {
-        return hasRange(shard)
-                ? Stream.empty()
-                : Stream.iterate(splitByChild.get(shard), Objects::nonNull, split -> splitByChild.get(split.parent()))
-                        .map(ShardSplit::parent);
+        Stream.Builder<Integer> ancestors = Stream.builder();
+        for (ShardSplit split = hasRange(shard) ? null : splitByChild.get(shard);
+                split != null;
+                split = splitByChild.get(split.parent())) {
+            ancestors.add(split.parent());
+        }
+        return ancestors.build();
     }
 
     /** Returns whether {@code shard} is a child that keeps or gets only a part of a copy. */
@@ -252,7 +257,8 @@ final class SplitRecovery {
     private Optional<Origin> findOrigin(ShardSplit split) {
         ReplicaRange range = rangeByShard.get(split.child());
         boolean acceptsPartialDonor = range == null || !range.hasImportedRows() || split.awaitsDonor();
-        return searchAncestors(split, false).or(() -> acceptsPartialDonor ? searchAncestors(split, true) : Optional.empty());
+        return searchAncestors(split, false)
+                .or(() -> acceptsPartialDonor ? searchAncestors(split, true) : Optional.empty());
     }
 
     private Optional<Origin> searchAncestors(ShardSplit split, boolean acceptsPartialDonor) {

@@ -18,7 +18,8 @@ public final class InstallCommitter {
     private long installCount;
 
     /** {@code onDurable} runs on the log executor. */
-    public record Install(int shard, int storeVersion, List<SortedFile> files, List<KeyRange> deletedRanges, Runnable onDurable) {}
+    public record Install(
+            int shard, int storeVersion, List<SortedFile> files, List<KeyRange> deletedRanges, Runnable onDurable) {}
 
     public InstallCommitter(StorageContext context, RecoveredDisk disk) {
         this.context = context;

@@ -92,7 +92,8 @@ public final class RangeState {
                 int splitCount = pastSplits.size();
                 applySplit(split, index, split.lastBatch());
                 if (pastSplits.size() > splitCount && split.lastBatch().sequence() == SplitBatch.OPENING_SEQUENCE) {
-                    firstRepeatedHash = Math.min(firstRepeatedHash, split.childRange().start());
+                    firstRepeatedHash =
+                            Math.min(firstRepeatedHash, split.childRange().start());
                 }
             }
             case IMPORT -> {

@@ -60,8 +60,8 @@ public final class DonorCopy {
         var store = new OverlayStore(donor.getState().getStore(), this::isRunning);
         state = new ShardState(
                 donor.getShard(), store, context.createLedger().apply(store), null, map::isVersion5Active);
-        session = new Position(
-                context.loop().random().nextInt(ShardRanges.MAX_SHARD_COUNT + 1, Integer.MAX_VALUE), 1, 1);
+        session =
+                new Position(context.loop().random().nextInt(ShardRanges.MAX_SHARD_COUNT + 1, Integer.MAX_VALUE), 1, 1);
     }
 
     int getChild() {

@@ -80,7 +80,10 @@ final class OverlayStore implements ShardStore {
             baseRows.forEach(row -> page.put(row.key(), Optional.of(row.value())));
             boolean isExhausted = baseRows.isEmpty()
                     || (baseRows.size() < maxRows
-                            && baseRows.stream().mapToLong(row -> row.value().length).sum() < maxBytes);
+                            && baseRows.stream()
+                                            .mapToLong(row -> row.value().length)
+                                            .sum()
+                                    < maxBytes);
             byte[] endKey = isExhausted ? range.end() : KeyRange.getSuccessor(page.lastKey());
 
             int remainingRows = maxRows;

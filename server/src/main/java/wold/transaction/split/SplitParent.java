@@ -225,7 +225,8 @@ final class SplitParent {
     static LedgerExport exportRecords(ShardState state, HashRange copiedRange) {
         return new LedgerExport(
                 state.getLedger(),
-                (token, outcome) -> Outcome.findOwnerHash(token, outcome).stream().allMatch(copiedRange::containsHash));
+                (token, outcome) ->
+                        Outcome.findOwnerHash(token, outcome).stream().allMatch(copiedRange::containsHash));
     }
 
     /** Passes the rows and the ledger records of the next batch. */

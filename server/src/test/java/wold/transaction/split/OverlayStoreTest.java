@@ -21,7 +21,8 @@ class OverlayStoreTest {
         var random = new SplittableRandom(1);
         for (int round = 0; round < 2000; round++) {
             NavigableMap<byte[], byte[]> baseRows = new TreeMap<>(Arrays::compareUnsigned);
-            random.ints(random.nextInt(30), 0, 40).forEach(key -> baseRows.put(new byte[] {(byte) key}, createValue(random)));
+            random.ints(random.nextInt(30), 0, 40)
+                    .forEach(key -> baseRows.put(new byte[] {(byte) key}, createValue(random)));
             NavigableMap<byte[], byte[]> expectedRows = new TreeMap<>(baseRows);
             var store = new OverlayStore(createStore(baseRows), () -> true);
             for (int count = random.nextInt(40); count > 0; count--) {
@@ -30,14 +31,17 @@ class OverlayStoreTest {
                 store.put(key, value);
                 expectedRows.compute(key, (_, _) -> value);
             }
-            var range = new KeyRange(new byte[] {(byte) random.nextInt(20)}, new byte[] {(byte) random.nextInt(20, 41)});
+            var range =
+                    new KeyRange(new byte[] {(byte) random.nextInt(20)}, new byte[] {(byte) random.nextInt(20, 41)});
             int maxRows = random.nextInt(1, 12);
             int maxBytes = random.nextInt(1, 30);
             List<List<Row>> results = new ArrayList<>();
 
             store.scan(range, false, maxRows, maxBytes, results::add);
 
-            assertThat(results).usingRecursiveComparison().isEqualTo(List.of(scanRows(expectedRows, range, maxRows, maxBytes)));
+            assertThat(results)
+                    .usingRecursiveComparison()
+                    .isEqualTo(List.of(scanRows(expectedRows, range, maxRows, maxBytes)));
         }
     }
 
@@ -61,7 +65,8 @@ class OverlayStoreTest {
     private static List<Row> scanRows(NavigableMap<byte[], byte[]> rows, KeyRange range, int maxRows, int maxBytes) {
         List<Row> result = new ArrayList<>();
         rows.subMap(range.start(), range.end()).forEach((key, value) -> {
-            if (result.size() < maxRows && result.stream().mapToInt(row -> row.value().length).sum() < maxBytes) {
+            if (result.size() < maxRows
+                    && result.stream().mapToInt(row -> row.value().length).sum() < maxBytes) {
                 result.add(new Row(key, value));
             }
         });

@@ -402,12 +402,14 @@ class LostHistoryTest {
                 },
                 0);
 
-        assertThat(driver.auditTransactions(driver.createPlan(), completedGeneration).completeMillis())
+        assertThat(driver.auditTransactions(driver.createPlan(), completedGeneration)
+                        .completeMillis())
                 .isBetween(completeMillis, partialMillis);
     }
 
     private long readWallMillis() {
-        return callLoop((loop, answer) -> answer.accept(loop.getContext().clock().getWallMillis()));
+        return callLoop(
+                (loop, answer) -> answer.accept(loop.getContext().clock().getWallMillis()));
     }
 
     /** The shard of the interrupted run may have lost earlier commits than the remaining one. */

@@ -87,10 +87,10 @@ class RandomSplitLossTest {
         fixture.recoverCluster();
 
         Set<ByteBuffer> expectedKeys = selectExpectedKeys(survivors);
-            firstKeys.stream()
-                    .map(scenario.client.model::getEncodedKey)
-                    .filter(key -> Integer.toUnsignedLong((int) KeyLayout.getPrefix(key)) < retainedHash)
-                    .forEach(key -> expectedKeys.add(ByteBuffer.wrap(key)));
+        firstKeys.stream()
+                .map(scenario.client.model::getEncodedKey)
+                .filter(key -> Integer.toUnsignedLong((int) KeyLayout.getPrefix(key)) < retainedHash)
+                .forEach(key -> expectedKeys.add(ByteBuffer.wrap(key)));
         fixture.assertServed(fixture.writeByKey.keySet().stream()
                 .filter(key -> expectedKeys.contains(ByteBuffer.wrap(scenario.client.model.getEncodedKey(key))))
                 .toList());

@@ -13,8 +13,8 @@ import wold.node.recovery.ReplicaInventory;
 import wold.node.recovery.ResetPlan;
 import wold.node.recovery.RowCopy;
 import wold.node.recovery.ShardReset;
-import wold.placement.MapReset;
 import wold.node.recovery.TransactionAudit;
+import wold.placement.MapReset;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
 import wold.simulation.SimulatedCluster;
@@ -65,7 +65,8 @@ public final class ResetDriver {
         executeOrders(plan, order -> order.shard() == plan.metadataShard());
         if (plan.unlistedShards().isEmpty()) {
             if (!plan.waitingShards().isEmpty()) {
-                assertThat(pollCopies(cluster.machines.getFirst(), List.of(), plan.mapReset())).isEmpty();
+                assertThat(pollCopies(cluster.machines.getFirst(), List.of(), plan.mapReset()))
+                        .isEmpty();
             }
             for (ResetPlan.Stage stage : plan.listDataStages()) {
                 executeOrders(plan, stage.orders()::contains);
@@ -112,14 +113,16 @@ public final class ResetDriver {
 
     List<ResetResult> pollCopy(RowCopy copy) {
         return pollCopies(
-                cluster.listMachines(machine -> machine.getId() == copy.donor().nodeId()).getFirst(),
+                cluster.listMachines(machine -> machine.getId() == copy.donor().nodeId())
+                        .getFirst(),
                 List.of(copy),
                 MapReset.DEFAULT);
     }
 
     private List<ResetResult> pollCopies(SimulatedMachine machine, List<RowCopy> copies, MapReset mapReset) {
         var node = machine.getProcess().getNode();
-        var future = node.copyRows(copies, new ShardReset(node.getMap().accessKeys().get("simulation"), mapReset));
+        var future =
+                node.copyRows(copies, new ShardReset(node.getMap().accessKeys().get("simulation"), mapReset));
         cluster.scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, future::isDone, () -> "no answer of " + machine);
         return future.resultNow().stream().map(Map.Entry::getValue).toList();
     }

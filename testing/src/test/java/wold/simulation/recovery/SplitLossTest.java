@@ -155,13 +155,16 @@ class SplitLossTest {
         Map<SimulatedMachine, SimulatedDisk.Image> imageByMachine = createImages();
         SimulatedMachine donor = findHolder(PARENT, SITE_C);
         int grandchild = fixture.splitShard(fixture.splitShard(PARENT));
-        List<SimulatedMachine> survivors = List.of(findHolder(PARENT, SITE_A), findHolder(CHILD, SITE_A), findHolder(METADATA_SHARD, SITE_A));
+        List<SimulatedMachine> survivors =
+                List.of(findHolder(PARENT, SITE_A), findHolder(CHILD, SITE_A), findHolder(METADATA_SHARD, SITE_A));
         assertThat(fixture.listHolders(grandchild)).doesNotContainAnyElementsOf(survivors);
         loseDisks(cluster.listMachines(machine -> !survivors.contains(machine)));
         donor.disk.restoreImage(imageByMachine.get(donor));
         scenario.scheduler.runFor(20 * SECOND);
 
-        assertThat(fixture.recoverCluster().rowCopies()).extracting(RowCopy::child).containsExactly(grandchild);
+        assertThat(fixture.recoverCluster().rowCopies())
+                .extracting(RowCopy::child)
+                .containsExactly(grandchild);
         fixture.assertServed(keys);
     }
 
@@ -196,16 +199,24 @@ class SplitLossTest {
         SimulatedMachine donor = findHolder(PARENT, SITE_C);
         assertThat(listSeparateChildHolders()).isNotEmpty();
         resumeCopy.run();
-        scenario.waitUntil("the donor has discarded the rows", () -> scenario.simulation.inspector.listReplicas(PARENT).stream()
-                .allMatch(replica -> replica.loop().getNodeLoop().getTransactions().findState(PARENT).getSplits()
-                        .hasDiscardedHash(HashRange.HASH_COUNT - 1)));
+        scenario.waitUntil(
+                "the donor has discarded the rows",
+                () -> scenario.simulation.inspector.listReplicas(PARENT).stream()
+                        .allMatch(replica -> replica.loop()
+                                .getNodeLoop()
+                                .getTransactions()
+                                .findState(PARENT)
+                                .getSplits()
+                                .hasDiscardedHash(HashRange.HASH_COUNT - 1)));
         Scenario.killMachine(donor);
         loseDisks(cluster.listMachines(machine -> !machine.equals(donor)));
         scenario.scheduler.runFor(SECOND);
         donor.startProcess();
         scenario.scheduler.runFor(20 * SECOND);
 
-        assertThat(fixture.recoverCluster().rowCopies()).extracting(RowCopy::child).containsExactly(CHILD);
+        assertThat(fixture.recoverCluster().rowCopies())
+                .extracting(RowCopy::child)
+                .containsExactly(CHILD);
         fixture.assertServed(keys);
     }
 
@@ -216,8 +227,7 @@ class SplitLossTest {
         RowCopy copy = resetLostChild();
         if (stepCount == 2) {
             int[] batchCount = {0};
-            cluster.faultPoints.armFault(
-                    (_, name, _) -> name.equals("split.afterBatchAppended"), _ -> batchCount[0]++);
+            cluster.faultPoints.armFault((_, name, _) -> name.equals("split.afterBatchAppended"), _ -> batchCount[0]++);
             assertThat(fixture.driver.pollCopy(copy)).containsExactly(ResetResult.PENDING);
             scenario.waitUntil("the child has a batch", () -> batchCount[0] > 0);
         } else if (stepCount == 3) {
@@ -236,12 +246,14 @@ class SplitLossTest {
     @Test
     void reportsAnIncompleteChildIfItsDonorIsLostDuringTheRecovery() {
         RowCopy copy = resetLostChild();
-        loseDisks(cluster.listMachines(machine -> machine.getId() == copy.donor().nodeId()));
+        loseDisks(
+                cluster.listMachines(machine -> machine.getId() == copy.donor().nodeId()));
         scenario.scheduler.runFor(20 * SECOND);
         assertThat(fixture.driver.executeCopy(copy)).containsExactly(ResetResult.DONOR_CHANGED);
 
         assertThat(fixture.recoverCluster().incompleteShards()).containsExactly(CHILD);
-        fixture.assertServed(keys.stream().filter(key -> findOwner(key) == PARENT).toList());
+        fixture.assertServed(
+                keys.stream().filter(key -> findOwner(key) == PARENT).toList());
     }
 
     @Test
@@ -254,13 +266,29 @@ class SplitLossTest {
         assertThat(fixture.recoverCluster().emptyShards()).doesNotContain(CHILD);
     }
 
+    @Test
+    @ExpectedToFail(value = "a recovery reads no quarantined state", withExceptions = AssertionError.class)
+    void restartsAShardFromAQuarantinedState() {
+        SimulatedMachine damaged = findHolder(PARENT, SITE_C);
+        loseDisks(List.of(findHolder(PARENT, SITE_A), findHolder(PARENT, SITE_B)));
+        damaged.killProcess(MILLISECOND);
+        SimulatedDisk.Image image = damaged.disk.createImage();
+        image.files().keySet().remove("owner");
+        damaged.disk.restoreImage(image);
+        scenario.scheduler.runFor(20 * SECOND);
+
+        assertThat(fixture.driver.createPlan().emptyShards()).doesNotContain(PARENT);
+    }
+
     /** The reset of the metadata group can add that child. */
     @Test
     void delaysTheOrderForAnUnknownChildUntilTheNodeHasReadTheMap() {
         SimulatedMachine machine = findHolder(PARENT, SITE_C);
         Node node = machine.getProcess().getNode();
         var reset = new ShardReset(node.getMap().accessKeys().get("simulation"), MapReset.DEFAULT);
-        List<Integer> voters = fixture.listHolders(PARENT).stream().map(SimulatedMachine::getId).toList();
+        List<Integer> voters = fixture.listHolders(PARENT).stream()
+                .map(SimulatedMachine::getId)
+                .toList();
         List<ResetOrder> orders = List.of(new ResetOrder(CHILD, 1, machine.getId(), voters));
         Runnable endIsolation = cluster.isolateSite(SITE_C);
         var isolatedResult = node.resetShards(orders, reset);

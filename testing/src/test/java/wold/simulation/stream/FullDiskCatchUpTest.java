@@ -26,9 +26,11 @@ class FullDiskCatchUpTest {
         List<String> expectedRecordKeys = new ArrayList<>();
         for (int index = 0; index < 40; index++) {
             expectedRecordKeys.add("large-" + index);
-            table.putItem(expectedRecordKeys.getLast(), random.ints(10_000, 'a', 'z')
-                    .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
-                    .toString());
+            table.putItem(
+                    expectedRecordKeys.getLast(),
+                    random.ints(10_000, 'a', 'z')
+                            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                            .toString());
         }
         SimulatedMachine follower = scenario.simulation.inspector.listReplicas(0).stream()
                 .map(replica -> replica.getMachine())

@@ -271,7 +271,9 @@ public final class DisasterRecovery {
     /** Returns whether the node has reopened the splits of {@code mapReset}, and {@code copies} have ended. */
     private boolean sendCopies(int nodeId, List<RowCopy> copies, MapReset mapReset) {
         Map<String, Object> request = createSignedRequest(List.of(), mapReset, copies);
-        return callRequiredNode(nodeId, "ResetShards", request, ResetShardsOperation.Reply.class).pendingCount() == 0;
+        return callRequiredNode(nodeId, "ResetShards", request, ResetShardsOperation.Reply.class)
+                        .pendingCount()
+                == 0;
     }
 
     private void resetMetadataGroup(ResetPlan plan, List<String> keptKeyIds) {

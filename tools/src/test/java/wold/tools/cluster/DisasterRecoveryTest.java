@@ -76,7 +76,10 @@ class DisasterRecoveryTest extends RecoveryClusterFixture {
     private void reopenSplit(ShardSplit split) {
         Map<String, Object> request = new DisasterRecovery(new ClusterDirectory(directory), client)
                 .createSignedRequest(List.of(), MapReset.DEFAULT.withReopenedSplits(List.of(split)), List.of());
-        waitUntil(_ -> client.callCluster("ResetShards", request).required("PendingCount").asInt() == 0);
+        waitUntil(_ -> client.callCluster("ResetShards", request)
+                        .required("PendingCount")
+                        .asInt()
+                == 0);
     }
 
     @Test
