@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -15,7 +16,7 @@ import wold.item.TableDefinition;
  *
  * @param count the number of all events, the evicted ones included
  * @param events oldest first; their timestamps never decrease
- * @param previousDefinitions the definitions that the latest updates have superseded, oldest first
+ * @param previousDefinitions the definitions that the latest updates and removals have superseded, oldest first
  */
 public record TableEvents(long count, List<Event> events, List<PreviousDefinition> previousDefinitions) {
     public static final TableEvents NONE = new TableEvents(0, List.of(), List.of());
@@ -61,17 +62,20 @@ public record TableEvents(long count, List<Event> events, List<PreviousDefinitio
         List<Event> events = new ArrayList<>(recorded.events);
         List<PreviousDefinition> definitions = new ArrayList<>(recorded.previousDefinitions);
         long evictedCount = recorded.count - recorded.events.size();
-        oldTables.keySet().stream()
-                .filter(id -> !newTables.containsKey(id))
-                .forEach(id -> events.add(new Event(timestamp, wallMillis, id, Kind.REMOVED)));
+        BiConsumer<TableDefinition, Kind> recordChange = (old, kind) -> {
+            // A duplicate key is a part of an item, which must not outlast its index.
+            definitions.add(new PreviousDefinition(evictedCount + events.size(), old.withoutDuplicateKeys()));
+            events.add(new Event(timestamp, wallMillis, old.id(), kind));
+        };
+        oldTables.values().stream()
+                .filter(old -> !newTables.containsKey(old.id()))
+                .forEach(old -> recordChange.accept(old, Kind.REMOVED));
         newTables.forEach((id, table) -> {
             TableDefinition old = oldTables.get(id);
             if (old == null) {
                 events.add(new Event(timestamp, wallMillis, id, Kind.ADDED));
             } else if (old.history().settingsVersion() != table.history().settingsVersion()) {
-                // A duplicate key is a part of an item, which must not outlast its index.
-                definitions.add(new PreviousDefinition(evictedCount + events.size(), old.withoutDuplicateKeys()));
-                events.add(new Event(timestamp, wallMillis, id, Kind.UPDATED));
+                recordChange.accept(old, Kind.UPDATED);
             }
         });
         long count = evictedCount + events.size();

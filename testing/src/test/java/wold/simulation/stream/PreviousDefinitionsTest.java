@@ -35,6 +35,19 @@ class PreviousDefinitionsTest {
                 .containsExactly("2 PIPELINED", "3 EXCLUSIVE");
     }
 
+    @Test
+    void returnsTheLastDefinitionOfAPurgedTable() {
+        String tableId = api.sendSuccessfulRequest("DeleteTable", "{'TableName':'orders'}")
+                .at("/TableDescription/TableId")
+                .asString();
+        api.sendSuccessfulRequest("PurgeTable", "{'TableName':'orders','TableId':'" + tableId + "'}");
+
+        assertThat(fetchDefinitions(0))
+                .map(definition -> definition.path("EventIndex") + " "
+                        + definition.at("/Table/TableId").asString())
+                .containsExactly("1 " + tableId);
+    }
+
     /** Each definition has about 13 KB of tags. */
     @Test
     void evictsTheOldestDefinitionsBeyondTheirSizeLimit() {

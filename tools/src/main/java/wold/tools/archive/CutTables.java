@@ -118,17 +118,15 @@ final class CutTables {
         for (int number : numbers) {
             TableSchema before = namedBefore.get(number);
             TableSchema after = findTableAfter(number);
+            TableSchema superseded = findSupersededDefinition(events, number);
             if (before != null && !hasUpdate(earlier, number)) {
                 addTable(number, before);
             } else if (after != null && !hasUpdate(later, number)) {
                 addTable(number, after);
+            } else if (superseded != null) {
+                addTable(number, superseded);
             } else if (before != null || after != null) {
-                TableSchema superseded = findSupersededDefinition(events, number);
-                if (superseded != null) {
-                    addTable(number, superseded);
-                } else {
-                    addTableWithUnknownSettings(number, Objects.requireNonNull(before != null ? before : after));
-                }
+                addTableWithUnknownSettings(number, Objects.requireNonNull(before != null ? before : after));
             } else {
                 hasUnknownTable = true;
             }
@@ -144,11 +142,11 @@ final class CutTables {
         return Math.max(event.timestamp(), interval.before().timestamp() + 1) <= timestamp;
     }
 
-    /** Returns the definition that the table's first update after the cut has superseded, or null if there is none or it is unknown. */
+    /** Returns the definition that the table's first event after the cut has superseded, or null if there is none or it is unknown. */
     private @Nullable TableSchema findSupersededDefinition(List<TableEvents.Event> events, int number) {
         for (int position = 0; position < events.size(); position++) {
             TableEvents.Event event = events.get(position);
-            if (event.tableId() == number && event.kind() == TableEvents.Kind.UPDATED && !precedesCut(event)) {
+            if (event.tableId() == number && !precedesCut(event)) {
                 return interval.after().findPreviousDefinition(position);
             }
         }

@@ -408,6 +408,19 @@ class ArchiveTest {
         assertThatThrownBy(() -> selectTables(7)).hasMessageContaining("does not know");
     }
 
+    @Test
+    void restoresAPurgedTableByTheDefinitionOfItsDeletion() throws IOException {
+        Period period = createPeriod("a", 0, 0, 1);
+        var events = List.of(
+                new TableEvents.Event(2_000_000, 2_000, 2, TableEvents.Kind.ADDED),
+                new TableEvents.Event(4_000_000, 4_000, 2, TableEvents.Kind.REMOVED));
+        Map<Long, TableSchema> definitions = Map.of(1L, createSchema("purged", "p", false));
+        appendCheckpoint(period, new Checkpoint(10_000_000, 10_000, List.of(), 1, null, 2L, events, null, definitions));
+
+        assertThat(selectTables(3)).isEqualTo(Map.of("purged", 2));
+        assertThat(selectTables(5)).isEmpty();
+    }
+
     /** All nodes are down for 20 s, from the timestamp of 3 s. */
     @Test
     void ordersATableEventAfterAnOutageByItsTime() throws IOException {
