@@ -1,7 +1,7 @@
 # The 55 weak or contradictory statements of 0.4.0
 
 A model listed where the documents of 0.4.0 promised less than the brief, contradicted each other or admitted a fault. Another model checked each against the manual and the code of 42ea9a84, by reading unless a row says otherwise.
-*Fixed* means that the product changed, *corrected* that the document was in error, and *open* that [the README](../README.md#known-issues) has the bug. [The review of 0.2.0](promise-review.md) has the reasons for several that are *kept*.
+*Fixed* means that the product changed, *corrected* that the document was in error, and *open* that [the README](../README.md#known-issues) had the bug after this check. [The review of 0.2.0](promise-review.md) has the reasons for several that are *kept*.
 
 ## Less than the brief
 
@@ -39,7 +39,7 @@ A model listed where the documents of 0.4.0 promised less than the brief, contra
 | --- | --- |
 | The guarantees hold through wrong clocks, but assume bounds; only the ledger depends on a clock, but reads use 2 s | Corrected: the pages name the three assumptions, and the purpose of the 2 s |
 | Streams are in "commit order", but timestamps do not order unrelated writes | Corrected to timestamp order, which is a serial order |
-| Idle delivery takes 1.5 s, but a loop with over 512 shards logs less often | **The product was wrong** (run): with 1,024 shards on one loop the resolved timestamp lagged 3.3 s, and with 120 shards 1.4 s. [Fixed](bugs/idle-resolved-timestamp-lags.md). The manual names the wait on a full disk |
+| Idle delivery takes 1.5 s, but a loop with over 512 shards logs less often | **The product was wrong** (run): with 1,024 shards on one loop the resolved timestamp lagged 3.3 s, and with 120 shards 1.4 s. [Fixed](bugs/idle-resolved-timestamp-lags.md): 1.4 s. The manual names the wait on a full disk |
 | A token changes only after a conflict, or also after `ThrottlingError` | The migration guide is corrected |
 | The migration loop's eleventh token is too long | [Fixed](bugs/migration-loop-token-too-long.md) |
 | A declined key "cannot apply", and `Outcome` omits unique violations | Both are corrected |
@@ -63,7 +63,7 @@ A model listed where the documents of 0.4.0 promised less than the brief, contra
 | Backups are plaintext by default, manifests are unauthenticated, and work files are plaintext | The default needs no key, and is kept. The others are [fixed](bugs/n5-manifests-not-authenticated.md) for encrypted backups |
 | Hosts have the master key beside the encrypted secret, upgraded clusters stay plaintext, and renewal revokes nothing | Kept. security.md gives the steps for a key service and for encryption, and removing a node revokes its certificate |
 | A purge omits outdated replicas and disks from before a recovery | [Fixed](bugs/f13-purge-omits-outdated-replicas.md) |
-| The access log loses lines uncounted, and no example alert covers that or a late purge | [Fixed](bugs/n4-kill-loses-access-log-lines.md) for a kill; open for a power loss (N4). monitoring.md has both metrics, but the example still has no such alerts |
+| The access log loses lines uncounted, and no example alert covers that or a late purge | [Fixed](bugs/n4-kill-loses-access-log-lines.md) for a kill, and a power loss now leaves a marked gap. monitoring.md has both metrics, but the example still has no such alerts |
 | A resending load balancer doubles writes, and a lower `memory_mib` can prevent a start | The first is L35. In the second, **the product was wrong** (run): `cluster restart` stopped a node that then could not start. |
 
 ## Contradictions in the operators' pages
@@ -91,4 +91,4 @@ A local cluster ran the commands for status, settings, sites, shards, streams, b
 - Corrected: the heap's limit of 16 GiB, two files of the data directory, the old items that count toward 4 MB, the delay of a writer during a coordinator's recovery, and figures of 0.4.0 that were ascribed to "this release".
 - guarantees.md gave a hot item's deferral as a round trip and 35 ms. Since before 0.4.0 it takes no round trip, but up to 40 ms, or 80 ms for an early retry, as protocol.md said.
 - The README lacked that a node which is cut off shows its status to a revoked key (X2).
-- **The product was wrong** (run): after a complete backup, `purge` named "the snapshot of a running backup".
+- **The product was wrong** (run): after a complete backup, `purge` named "the snapshot of a running backup". [Fixed](bugs/purge-names-finished-backup.md) (run).
