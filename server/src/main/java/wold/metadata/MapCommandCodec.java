@@ -5,6 +5,7 @@ import static wold.metadata.ClusterMapCodec.readString;
 import static wold.metadata.ClusterMapCodec.writeList;
 import static wold.metadata.ClusterMapCodec.writeString;
 
+import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -78,23 +79,30 @@ public final class MapCommandCodec {
         });
         writeCommand(writer, request.command());
         writeList(writer, request.sectionHashes(), ByteWriter::writeLong);
+        if (request.requester() != null) {
+            // Release 0.4.0 ignores it.
+            writer.writeLong(request.requester().sharedCallId());
+        }
         return writer.toByteArray();
     }
 
     public static MapRequest decodeRequest(byte[] encoded) {
         var reader = new ByteReader(encoded);
-        return new MapRequest(
-                reader.readLong(),
-                readNullable(
-                        reader,
-                        source -> new Requester(
-                                ClusterMapCodec.readAccessKey(source),
-                                source.readLong(),
-                                source.readLong(),
-                                source.readLong(),
-                                source.readBoolean())),
-                readCommand(reader),
-                readList(reader, ByteReader::readLong));
+        long id = reader.readLong();
+        Requester requester = readNullable(
+                reader,
+                source -> new Requester(
+                        ClusterMapCodec.readAccessKey(source),
+                        source.readLong(),
+                        source.readLong(),
+                        source.readLong(),
+                        source.readBoolean()));
+        MapCommand command = readCommand(reader);
+        List<Long> sectionHashes = readList(reader, ByteReader::readLong);
+        if (requester != null && reader.hasRemaining()) {
+            requester = requester.withSharedCallId(reader.readLong());
+        }
+        return new MapRequest(id, requester, command, sectionHashes);
     }
 
     public static void writeResult(ByteWriter writer, MapResult result) {

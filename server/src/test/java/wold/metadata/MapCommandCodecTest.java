@@ -89,7 +89,7 @@ class MapCommandCodecTest {
 
         assertThat(commands).<Class<?>>map(Object::getClass).containsOnly(MapCommand.class.getPermittedSubclasses());
         for (MapCommand command : commands) {
-            var request = new MapRequest(-5, new Requester(key, 1, -1, 3, true), command, List.of(8L, -9L));
+            var request = new MapRequest(-5, new Requester(key, 1, -1, 3, true, 4), command, List.of(8L, -9L));
             assertThat(MapCommandCodec.decodeRequest(MapCommandCodec.encodeRequest(request)))
                     .isEqualTo(request);
         }

@@ -38,6 +38,9 @@ public final class SimulatedApi {
     /** Whether each refresh of the catalog fails, as while the metadata group is down. */
     public boolean failsRefresh;
 
+    /** If null, requests have any key of an unlimited admin. */
+    public String accessKeyId;
+
     public String invocationId;
     public int firstAttemptNonce;
     public ResendContext resendContext = ResendContext.UNSIGNED;
@@ -87,7 +90,9 @@ public final class SimulatedApi {
             NodeLoop node = (fixedLoop == null ? loop : fixedLoop).getNodeLoop();
             long arrivalMillis = node.getTransactions().getClusterClock().getMillis() - delayMillis;
             AccessKey key = node.getCatalog().getAccessKeys().stream()
-                    .filter(AccessKey::isUnlimitedAdmin)
+                    .filter(other -> accessKeyId == null
+                            ? other.isUnlimitedAdmin()
+                            : other.id().equals(accessKeyId))
                     .findFirst()
                     .orElseThrow();
             new Api(

@@ -16,6 +16,9 @@ public final class RequestDigests {
     private static final int WRITE_DOMAIN = 3;
     public static final int MAX_TOKEN_CHARS = 36;
 
+    /** In place of an access key's id, it gives a digest that survives the rotation of a client's key. */
+    static final String ANY_KEY_ID = "";
+
     private static final int MAX_RETAINED_BYTES = 64 << 10;
 
     private ByteWriter input = new ByteWriter(256);

@@ -213,7 +213,10 @@ public final class MapWriter {
             return evaluation;
         }
         ExecutedCalls calls = map.executedCalls()
-                .withCall(requester, CallReplay.createOutcome(request.command(), outcome))
+                .withCall(
+                        requester,
+                        CallReplay.createOutcome(request.command(), outcome),
+                        map.versions().isVersion5Active())
                 .withRequest(request.id(), requester.arrivalMillis(), evaluation.result());
         return new Evaluation(outcome.map().withExecutedCalls(calls), evaluation.result());
     }

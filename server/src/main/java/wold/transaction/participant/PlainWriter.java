@@ -1,6 +1,7 @@
 package wold.transaction.participant;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ import wold.transaction.support.RequestMemory;
 
 /** Writes one item in one log entry, without a mark. A write that changes a global index continues in {@link PlainAttempts}. */
 public final class PlainWriter {
+    /** The digests of a write in the form of one release. */
+    private record Identity(WriteId id, Digest payload) {}
 
     /** No cancellation, because it is not recorded: another transmission with the same request id can apply. */
     private static final Result THROTTLED = new Result.Refused(Refusal.OUTCOME_STORAGE);
@@ -100,27 +103,18 @@ public final class PlainWriter {
         }
         WriteId id = write.requestId();
         Digest payload = id == null ? TailTokens.NO_PAYLOAD : computePayload(operation, 0);
-        if (id != null && id.legacy() != null) {
-            WriteId.Legacy legacy = id.legacy();
-            var legacyId = new WriteId(legacy.digest(), id.firstAttemptNonce(), id.receiptNonce());
-            Digest legacyPayload = computePayload(operation, legacy.tableId());
-            for (Digest key : legacyId.listLedgerKeys(legacyPayload)) {
-                LedgerEntry entry = tokens.findEntry(leader, key);
-                if (LedgerEntry.needsLoad(entry)) {
-                    tokens.loadEntry(leader, caller, key, () -> resumeWrite(leader, caller, write));
-                    return;
-                }
-                if (entry != null && WriteId.matchesEntry(legacyPayload, entry.payload())) {
-                    id = legacyId;
-                    payload = legacyPayload;
-                }
+        if (id != null && (id.legacy() != null || id.sharedDigest() != null)) {
+            Identity identity = selectIdentity(leader, caller, write, new Identity(id, payload));
+            if (identity == null) {
+                return;
             }
+            id = identity.id();
+            payload = identity.payload();
         }
         Digest freeKey = null;
         if (id != null) {
             for (Digest key : id.listLedgerKeys(payload).reversed()) {
-                if (leader.hasPlainAttempt
-                        && attempts.awaitRecord(leader, caller, write, key, () -> resumeWrite(leader, caller, write))) {
+                if (awaitAttempt(leader, caller, write, key)) {
                     return;
                 }
                 LedgerEntry entry = tokens.findEntry(leader, key);
@@ -203,6 +197,50 @@ public final class PlainWriter {
             Digest ledgerKey = effect.reason().code() == Reason.Code.TABLE_DELETED ? null : freeKey;
             appendWrite(leader, caller, write, ledgerKey, payload, writeSet);
         }
+    }
+
+    /**
+     * Returns the identity under which the ledger has the write, or else the one under which this leader records it. Returns null if
+     * the write is evaluated again.
+     */
+    private @Nullable Identity selectIdentity(ShardLeader leader, Caller caller, Request.Write write, Identity sent) {
+        WriteId id = sent.id();
+        Identity recorded = sent;
+        List<Identity> others = new ArrayList<>(2);
+        if (id.sharedDigest() != null) {
+            var shared = new Identity(id.withDigest(id.sharedDigest()), sent.payload());
+            boolean isVersion5Active = leader.isVersion5Active();
+            recorded = isVersion5Active ? shared : sent;
+            others.add(isVersion5Active ? sent : shared);
+        }
+        if (id.legacy() != null) {
+            others.add(new Identity(
+                    id.withDigest(id.legacy().digest()),
+                    computePayload(write.operation(), id.legacy().tableId())));
+        }
+        for (Identity other : others) {
+            for (Digest key : other.id().listLedgerKeys(other.payload())) {
+                if (awaitAttempt(leader, caller, write, key)) {
+                    return null;
+                }
+                LedgerEntry entry = tokens.findEntry(leader, key);
+                if (LedgerEntry.needsLoad(entry)) {
+                    tokens.loadEntry(leader, caller, key, () -> resumeWrite(leader, caller, write));
+                    return null;
+                }
+                if (entry != null
+                        && PlainAttempts.findAbandonedAttempt(entry) == null
+                        && WriteId.matchesEntry(other.payload(), entry.payload())) {
+                    return other;
+                }
+            }
+        }
+        return recorded;
+    }
+
+    private boolean awaitAttempt(ShardLeader leader, Caller caller, Request.Write write, Digest ledgerKey) {
+        return leader.hasPlainAttempt
+                && attempts.awaitRecord(leader, caller, write, ledgerKey, () -> resumeWrite(leader, caller, write));
     }
 
     /** Returns false if the write's conflict is its outcome. Otherwise the write is evaluated again, resent or refused. */

@@ -72,6 +72,9 @@ final class RequestCodec {
                 FieldCodec.writeOperation(writer, write.operation());
                 writer.writeVarint(write.roundTripMillis()).writeBoolean(write.isLookup());
                 write.resendContext().writeTo(writer);
+                if (write.requestId() != null) {
+                    write.requestId().writeTrailer(writer);
+                }
             }
             case Request.SetTableHidden(int tableId, boolean isHidden, long mapVersion) ->
                 writeType(writer, Type.SET_TABLE_HIDDEN)
@@ -131,13 +134,15 @@ final class RequestCodec {
                         ResendContext.readFrom(reader));
             case DESCRIBE -> new Request.Describe(readDigest(reader), ResendContext.readFrom(reader));
             case REVOKE -> new Request.Revoke(readDigest(reader), ResendContext.readFrom(reader));
-            case WRITE ->
-                new Request.Write(
-                        reader.readBoolean() ? WriteId.readFrom(reader) : null,
-                        FieldCodec.readOperation(reader),
-                        reader.readVarint(),
-                        reader.readBoolean(),
-                        ResendContext.readFrom(reader));
+            case WRITE -> {
+                WriteId id = reader.readBoolean() ? WriteId.readFrom(reader) : null;
+                Operation operation = FieldCodec.readOperation(reader);
+                int roundTripMillis = reader.readVarint();
+                boolean isLookup = reader.readBoolean();
+                ResendContext context = ResendContext.readFrom(reader);
+                yield new Request.Write(
+                        id == null ? null : id.readTrailer(reader), operation, roundTripMillis, isLookup, context);
+            }
             case SET_TABLE_HIDDEN ->
                 new Request.SetTableHidden(reader.readVarint(), reader.readBoolean(), reader.readVarlong());
             case CHANGE_MAP -> new Request.ChangeMap(reader.readBytes());

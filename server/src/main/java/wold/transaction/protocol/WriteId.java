@@ -14,21 +14,28 @@ import wold.item.Digest;
  * @param firstAttemptNonce nonzero if the client declares a first attempt, otherwise 0. A copy with the same signature has the same one.
  * @param receiptNonce drawn by the gateway for each first attempt that it receives, otherwise 0. Only its own retransmissions repeat it.
  * @param legacy null unless a release before 0.4.0 may have recorded the write
+ * @param sharedDigest like {@code digest}, but equal for all access keys. From cluster version 5, a leader records the write under it
  */
 public record WriteId(
         Digest digest,
         int firstAttemptNonce,
         int receiptNonce,
-        @Nullable Legacy legacy) {
+        @Nullable Legacy legacy,
+        @Nullable Digest sharedDigest) {
     /** Those releases digested the item's key with {@code tableId}, in the id and in the payload, instead of the table's name. */
     public record Legacy(Digest digest, int tableId) {}
 
     public WriteId(Digest digest, int firstAttemptNonce, int receiptNonce) {
-        this(digest, firstAttemptNonce, receiptNonce, null);
+        this(digest, firstAttemptNonce, receiptNonce, null, null);
     }
 
     public WriteId(Digest digest, int firstAttemptNonce) {
         this(digest, firstAttemptNonce, 0);
+    }
+
+    /** Returns the id of the same request under another digest. */
+    public WriteId withDigest(Digest otherDigest) {
+        return new WriteId(otherDigest, firstAttemptNonce, receiptNonce);
     }
 
     /** Returns the key whose entry has the nonce of the first attempt that the retry at {@code ledgerKey} overtook. */
@@ -81,6 +88,20 @@ public record WriteId(
                 FieldCodec.readDigest(reader),
                 reader.readInt(),
                 reader.readInt(),
-                reader.readBoolean() ? new Legacy(FieldCodec.readDigest(reader), reader.readVarint()) : null);
+                reader.readBoolean() ? new Legacy(FieldCodec.readDigest(reader), reader.readVarint()) : null,
+                null);
+    }
+
+    /** Ends the message. Release 0.4.0 ignores it, so it is sent in every cluster version, and no leader can miss a record under it. */
+    void writeTrailer(ByteWriter writer) {
+        if (sharedDigest != null) {
+            FieldCodec.writeDigest(writer, sharedDigest);
+        }
+    }
+
+    WriteId readTrailer(ByteReader reader) {
+        return reader.hasRemaining()
+                ? new WriteId(digest, firstAttemptNonce, receiptNonce, legacy, FieldCodec.readDigest(reader))
+                : this;
     }
 }

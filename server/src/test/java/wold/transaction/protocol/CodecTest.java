@@ -58,6 +58,7 @@ class CodecTest {
             createCall(new Request.Revoke(TOKEN, CONTEXT)),
             createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, CONTEXT)),
             createCall(new Request.Write(null, OPERATION, 0, CONTEXT)),
+            createCall(new Request.Write(new WriteId(TOKEN, -7, 9, null, new Digest(5, 6)), OPERATION, 43, CONTEXT)),
             createCall(new Request.Write(new WriteId(TOKEN, -7, 9), OPERATION, 43, CONTEXT)),
             createCall(new Request.Write(null, OPERATION, 0, CONTEXT)),
             createCall(new Request.DropTable(4)),
