@@ -81,7 +81,6 @@ No tester has tried f2ca3d4e and 025cc463.
 
 - A `Prepare` that is delayed while its receiver loses and regains the shard may [cause a false conflict](bugs/l25-false-conflicts.md#no-conflict-without-proof).
 - A deposed leader's prediction of index entries may [count toward a transaction's 4 MB](bugs/rejected-write-declines-transaction.md).
-- `cluster rollback`, which is for 0.3.0 and earlier, cannot see the data of a deployment. Run there by mistake after an upgrade from 0.4.0, it comments out `master_key_file`, and says so.
 - A mixed cluster once needed 80 s to become ready after a site lost its disks, on overloaded cores.
 - A randomized check once saw capacity charged for a failed index.
 

@@ -11,4 +11,8 @@ More lines with swapped columns list a host twice.
 
 **Tests.** `DeploymentTest.refusesSwappedColumnsWithDnsNames`, and `refusesSwappedColumnsWithUnqualifiedNames`, which supplies the resolver's answers. `refusesSwappedColumnsWhoseHostsResolve` runs the command, and `refusesSwappedColumnsWhoseHostsDoNotResolve` is expected to fail.
 
-**Cost.** A new cluster whose site has a dot needs qualified host names. With three unqualified hosts, `deploy` makes up to six DNS lookups. If neither column resolves, nothing distinguishes the two orders.
+**Cost.** A new cluster whose site has a dot needs qualified host names. With three unqualified hosts, `deploy` makes up to six DNS lookups.
+
+**Why the remainder has no fix.** Without addresses, `a db1` and `db1 a` differ only in the spelling of names, and each string is valid as a host and as a site. A refusal of the first therefore also refuses a correct file: that of hosts named `a`, `b` and `c`.
+A rule on spelling, such as "a host has a digit", fails for the sites `dc1` to `dc3`, and would break files that 0.4.0 accepts. So would a demand that the hosts resolve, since the files may be generated before the machines exist.
+The mistake loses nothing: `cluster found` reaches no node, so the cluster never has data.

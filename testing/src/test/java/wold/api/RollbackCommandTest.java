@@ -35,6 +35,8 @@ class RollbackCommandTest {
     @TempDir
     Path directory;
 
+    private String deployedText;
+
     @BeforeEach
     void deployCluster() throws IOException {
         Path hosts = Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n");
@@ -45,6 +47,21 @@ class RollbackCommandTest {
                         "--base-port=" + FreePorts.findRange(2),
                         "--data-directory=" + directory.resolve("data")))
                 .isEmpty();
+        // Releases before 0.4.0 did not write this key.
+        Path clusterFile = directory.resolve("out/cluster.toml");
+        deployedText = Files.readString(clusterFile);
+        Files.writeString(clusterFile, deployedText.replaceFirst("access_key_creation_time.*\n", ""));
+    }
+
+    @Test
+    void refusesADeploymentThatNoEarlierReleaseHasCreated() throws IOException {
+        Path clusterFile = Files.writeString(directory.resolve("out/cluster.toml"), deployedText);
+
+        assertThat(runCommand("cluster", "rollback", "--dir=" + directory.resolve("out")))
+                .contains("0.4.0 or later", "cluster restart");
+
+        assertThat(clusterFile).hasContent(deployedText);
+        assertThat(Toml.parse(getConfigFile()).keySet()).contains("master_key_file");
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.tomlj.Toml;
 import wold.node.config.ClusterConfig;
 import wold.node.config.ClusterIds;
 import wold.node.config.NodeConfig;
@@ -27,6 +28,12 @@ import wold.transport.netty.HostAndPort;
 public record ClusterRollback(ClusterDirectory directory) {
     private static final Pattern CLUSTER_ID_ENTRY =
             Pattern.compile("(?m)^(\\h*[\"']?cluster_id[\"']?\\h*=\\h*[\"']+)[\\w-]+(?=[\"'])");
+
+    /** Written only at the creation of a cluster, from release 0.4.0 on. */
+    private static final String CREATION_TIME_KEY = "access_key_creation_time";
+
+    private static final String SCOPE_HINT =
+            "this command only returns to 0.3.0 or earlier. To return to 0.4.0, install it and run `wold cluster restart`";
 
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
     private static final int MAX_CONCURRENT_PROBES = 128;
@@ -41,6 +48,9 @@ public record ClusterRollback(ClusterDirectory directory) {
     public String rollBackCluster(List<String> poweredOffNames) {
         ClusterFile file = directory.readClusterFile();
         poweredOffNames.forEach(file::getNode);
+        if (!LocalCluster.isLocal(directory)) {
+            requireEarlierOrigin();
+        }
         // A rolling restart would start the nodes of a local cluster again.
         try (var _ = directory.lockCommand("rollback");
                 var _ = directory.lockCommand("restart")) {
@@ -48,6 +58,16 @@ public record ClusterRollback(ClusterDirectory directory) {
             return LocalCluster.isLocal(directory) ? rollBackLocalCluster(file) : rollBackDeployment(file);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot lock " + directory.getPath(), exception);
+        }
+    }
+
+    /** A deployment's data is on other hosts, so only its cluster.toml shows whether copies of release 0.3.0 or earlier can exist. */
+    private void requireEarlierOrigin() {
+        Path configFile = directory.getPath().resolve(ClusterDirectory.CONFIG_FILE);
+        if (Toml.parse(PrivateFiles.readText(configFile)).contains(CREATION_TIME_KEY)) {
+            throw new CommandException(
+                    "%s has %s, so release 0.4.0 or later created this cluster, and %s. If you added that key by hand, remove it"
+                            .formatted(configFile, CREATION_TIME_KEY, SCOPE_HINT));
         }
     }
 
@@ -59,8 +79,8 @@ public record ClusterRollback(ClusterDirectory directory) {
                 .collect(Collectors.groupingBy(
                         Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
         if (namesByState.containsKey(PortState.OPEN)) {
-            throw new CommandException(
-                    "stop every node before a rollback; running: " + namesByState.get(PortState.OPEN));
+            throw new CommandException("stop every node before a rollback; running: " + namesByState.get(PortState.OPEN)
+                    + ". Note that " + SCOPE_HINT);
         }
         if (namesByState.containsKey(PortState.UNKNOWN)) {
             throw new CommandException(

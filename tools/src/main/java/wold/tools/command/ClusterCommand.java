@@ -209,7 +209,7 @@ public final class ClusterCommand {
 
     @Command(
             name = "rollback",
-            description = "Give the stopped cluster a new cluster_id, to return to the copies from before an upgrade.")
+            description = "Give the stopped cluster a new cluster_id, to return to copies of release 0.3.0 or earlier.")
     void rollBackCluster(
             @Mixin DirectoryOption directory,
             @Option(
