@@ -51,6 +51,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private int valueLength;
 
     private long receivedBytes;
+    private boolean isWriting;
     private boolean isCommitted;
     private volatile boolean isAborted;
     private volatile boolean isRequired;
@@ -81,6 +82,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         if (body == null) {
             throw new DecodingException("a snapshot chunk of shard=" + shard + " fails its checksum");
         }
+        isWriting = true;
         receivedBytes += chunk.length;
         long snapshotBytes = receivedBytes;
         // It bypasses the task barrier, because a chunk that waits for space must not delay the checkpoint that frees
@@ -88,6 +90,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         rows.context.monitor().submitTask(rows.context.environment().maintenanceExecutor(), () -> {
             writeRows(body, snapshotBytes);
             rows.loopExecutor.execute(() -> {
+                isWriting = false;
                 if (!isAborted) {
                     onWritten.run();
                 }
@@ -146,7 +149,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         hasSelectedMode = true;
         if (base.isCheckpointed
                 && base.rowBytes > 0
-                && !store.hasDeltaLackedSpace
+                && !store.hasDeltaStalled
                 && !hasSpace(freeBytes - base.rowBytes, base.rowBytes)) {
             delta = new SnapshotDelta(
                     rows.engine, EngineLayout.createPrefix(shard, base.storeVersion), writer, this::reserveDeltaBytes);
@@ -168,7 +171,6 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private void checkFreeSpace(long snapshotBytes) {
         long freeBytes = rows.context.environment().disk().getFreeBytes();
         if (!hasSpace(freeBytes, snapshotBytes)) {
-            store.hasDeltaLackedSpace = delta != null;
             throw new StorageException(
                     StorageException.Kind.FULL,
                     "a snapshot of shard=" + shard + " waits, because freeBytes=" + freeBytes
@@ -245,6 +247,9 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     public void abort() {
         if (!isCommitted && !isAborted) {
             isAborted = true;
+            if (isWriting) {
+                store.hasDeltaStalled = delta != null;
+            }
             rows.context.environment().maintenanceExecutor().execute(writer::discardFiles);
         }
     }
