@@ -155,7 +155,9 @@ public final class TransactionReader implements AutoCloseable {
     public static TransactionReader resumeReader(
             StreamConnection connection, List<String> tables, StreamPosition position) throws InterruptedException {
         List<TableStream> streams = describeStreams(connection, tables);
-        if (!computeStreamsId(streams).equals(position.streamsId())) {
+        // Release 0.4.0 included the account.
+        if (!computeStreamsId(streams).equals(position.streamsId())
+                && !hashArns(streams.stream().map(TableStream::arn)).equals(position.streamsId())) {
             throw new IllegalArgumentException("position " + position + " belongs to other streams than "
                     + streams.stream().map(TableStream::arn).toList());
         }
@@ -443,11 +445,14 @@ public final class TransactionReader implements AutoCloseable {
         return List.copyOf(streamByArn.values());
     }
 
+    /** The id does not change with the cluster's account_id. */
     private static UUID computeStreamsId(List<TableStream> streams) {
-        return UUID.nameUUIDFromBytes(streams.stream()
-                .map(TableStream::arn)
-                .collect(Collectors.joining(" "))
-                .getBytes(StandardCharsets.UTF_8));
+        return hashArns(
+                streams.stream().map(stream -> stream.arn().replaceFirst(":[0-9]{12}:table/", ":000000000000:table/")));
+    }
+
+    private static UUID hashArns(Stream<String> arns) {
+        return UUID.nameUUIDFromBytes(arns.collect(Collectors.joining(" ")).getBytes(StandardCharsets.UTF_8));
     }
 
     private static ExecutorService createExecutor() {

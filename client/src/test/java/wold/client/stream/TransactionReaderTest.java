@@ -90,6 +90,20 @@ class TransactionReaderTest {
                 .hasMessageContaining("other streams");
     }
 
+    /** Release 0.4.0 derived the id from the ARN as it was. */
+    @Test
+    void resumesAfterTheClustersAccountWasSet() throws InterruptedException {
+        String arn = "arn:aws:dynamodb:wold-1:123456789012:" + TABLES.get(0);
+        for (String savedArn : List.of(arn.replace("123456789012", "000000000000"), arn)) {
+            var position = StreamPosition.parseText(
+                    UUID.nameUUIDFromBytes(savedArn.getBytes(StandardCharsets.UTF_8)) + "/10/1/10");
+
+            assertThat(readAll(TransactionReader.resumeReader(connection, List.of(arn), position)))
+                    .map(TransactionReaderTest::describeTransaction)
+                    .containsExactly("2:1", "3:2");
+        }
+    }
+
     @Test
     void resumesAfterTheRecordsOfDeliveredTransactions() throws InterruptedException {
         pageByIterator.put("a", formatPage(12, "a2", formatRecord("1", 10, 18), formatRecord("2", 11, 18)));

@@ -102,10 +102,15 @@ record ArchiveDescription(JsonNode json) {
     /** Returns whether the cluster records for this archive, and has neither been rolled back before {@code timestamp} nor recovered since. */
     boolean hasHistory(String archiveId, String streamArn, long timestamp) {
         return json.path("ArchiveId").asString("").equals(archiveId)
-                && getStreamArn().equals(streamArn)
+                && extractResource(getStreamArn()).equals(extractResource(streamArn))
                 && json.path("StreamStatus").asString().equals("ENABLED")
                 && getArchivedTimestamp() >= timestamp
                 && TimestampClock.getGeneration(getTimestamp()) == TimestampClock.getGeneration(timestamp);
+    }
+
+    /** Omits the region and the account, which follow the cluster's configuration. */
+    static String extractResource(String streamArn) {
+        return streamArn.substring(streamArn.indexOf('/') + 1);
     }
 
     /** Valid for a period whose earlier writes had all committed before this description. */

@@ -214,7 +214,7 @@ public final class Archiver {
                 options.archive.site, adminClient.getClusterFile().listSites().getLast());
         Deque<StreamTransaction> pending = new ArrayDeque<>();
         try (var reader = TransactionReader.openReaderAfter(
-                adminClient.connectToStreams(site), List.of(streamArn), last.timestamp())) {
+                adminClient.connectToStreams(site), List.of(start.getStreamArn()), last.timestamp())) {
             while (true) {
                 baseWriter.requireProgress(windows.hasBase());
                 baseWriter.ensureBase(period);

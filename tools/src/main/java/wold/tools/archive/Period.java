@@ -136,7 +136,7 @@ record Period(
 
     /** A period continues another without a gap if its first checkpoint has the position of the other's last. */
     String formatPosition(Checkpoint checkpoint) {
-        return readStreamArn() + " " + checkpoint.timestamp();
+        return ArchiveDescription.extractResource(readStreamArn()) + " " + checkpoint.timestamp();
     }
 
     /** The index is written last, and deleted first. */

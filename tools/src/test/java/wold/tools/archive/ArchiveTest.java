@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 import wold.item.TableDefinition;
 import wold.metadata.TableEvents;
 import wold.tools.Main;
@@ -108,6 +109,22 @@ class ArchiveTest {
         assertThat(coverage.findOldestRequiredPeriod(Duration.ofMinutes(3))).contains(second);
         assertThat(coverage.findOldestRequiredPeriod(Duration.ofSeconds(181))).contains(first);
         assertThat(coverage.findOldestRequiredPeriod(Duration.ofSeconds(286))).isEmpty();
+    }
+
+    @Test
+    void continuesAfterTheClustersAccountHasChanged() throws IOException {
+        String earlierArn = "arn:aws:dynamodb:wold-1:000000000000:table/*/stream/1";
+        String laterArn = earlierArn.replace("000000000000", "123456789012");
+        createPeriod(earlierArn, 10, 12, 20);
+        createPeriod(laterArn, 20, -1, 30);
+        var description = new ArchiveDescription(JsonMapper.shared()
+                .valueToTree(Map.of("ArchiveId", "id", "StreamArn", laterArn, "StreamStatus", "ENABLED")));
+
+        assertThat(Coverage.readCoverage(new ArchiveDirectory(directory)).spans())
+                .map(Coverage.Span::endMillis)
+                .containsExactly(20_000L, 30_000L);
+        assertThat(description.hasHistory("id", earlierArn, 0)).isTrue();
+        assertThat(description.hasHistory("id", earlierArn + "2", 0)).isFalse();
     }
 
     @Test

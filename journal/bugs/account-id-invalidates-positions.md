@@ -1,0 +1,13 @@
+# Setting account_id invalidated stream positions and broke an archive
+
+**Found by** a model tester of the clients (`account_id_invalidates_positions`). 0.4.0 has it too.
+
+**Symptom.** After the upgrade step that sets `account_id`, a saved position "belonged to other streams", and the continuous backup got a gap.
+
+**Cause.** The reader, the archiver and the archive's periods identified a stream by its whole ARN, which follows the configuration.
+
+**Fix.** All three ignore the account. A reader also accepts the id that 0.4.0 derived from the current ARN.
+
+**Test.** The two tests `...AfterTheClustersAccount...` of `TransactionReaderTest` and `ArchiveTest` failed before.
+
+**Cost.** None. A running consumer holds the old ARN, and must be restarted.
