@@ -125,3 +125,18 @@ That needs a serving leader. Without one, a voter skips only learners, and only 
 It passes 1,500,000 seeds.
 The check first failed twice on pre-votes that the model allows and the code does not: one that the candidate never requested, and one for a shorter log. It now omits those campaigns, which the other invariants still cover.
 No search has shown that the voters must be equal or complete, so these two conditions are precautions.
+
+## Moves during an outage
+
+Let d replace the absent a. The pin {b, c} is a minimal quorum of the old voters, of the joint configuration and of the new voters, so every commit still reaches a partner. Vouching now
+survives exactly such changes ([the bug](bugs/reboot-during-replacement.md)). Once the new voters have committed, any two of b, c and d can elect a leader, and the pin ends.
+
+| design | why not |
+| --- | --- |
+| Demote a first, then promote d | Two voters are an even configuration, which placement and the inference of commits exclude. It changes the voters too, so it needs the same rule |
+| Exchange a for d in one entry | {a, b} and {c, d} are disjoint quorums |
+| Only postpone promotions during a shutdown | It covers no crash. It is used for the other moves |
+| Keep vouching while the pin's members are voters | `ReplicaModel` violates the invariant of vouching in 191 of 15,000 schedules (`VOUCHING_NEEDS_A_QUORUM`) |
+
+`ReplicaModel` got the rule first, and a sixth node, so that five voters change too. `SynchronousSchedule.runScheduleAfterPin` starts from a pinned quorum, which few schedules reach before a move.
+MODELCOUNTS

@@ -47,6 +47,18 @@ Without a fault they took 3.8 to 9.4 s and 5.2 to 10.6 s. A round trip then appr
 | The request timeout grows with the lag, to 5 s | 12.6 (9.2 to 19.1) | 15.9 (12.7 to 24.4) | 10.0 (8.4 to 12.4) |
 | All three | 11.2 (8.3 to 19.2) | 14.4 (11.3 to 24.4) | 9.1 (7.5 to 16.1) |
 
+**A second attempt removed steps instead,** at 800 ms with 20 runs each. Without it, the leader is suspected after 2.8 s, and the next term starts after 4.2 s. Its leader serves 6.5 s later, because each message and each sync waits for one or two iterations.
+
+| attempt, each with those above it | leaders serve (s) | commit (s) | runs within 10 s |
+| --- | --- | --- | --- |
+| none | 10.7 (8.7 to 12.2) | 17.4 (14.3 to 20.9) | 0 |
+| A candidate requests votes during the sync of its own | 9.6 (7.5 to 17.6) | 17.1 (11.5 to 22.1) | 0 |
+| Timeouts of 20 s for a request and 10 s for votes on a lagging loop | 8.9 (7.2 to 13.1) | 13.6 (10.8 to 19.6) | 0 |
+| No echo of a clock stamp after a silence, which is unsafe | 8.7 (6.7 to 12.6) | 12.7 (10.3 to 17.1) | 0 |
+| The leader's connections close, so that detection takes one iteration | 6.8 (5.4 to 8.1) | 10.8 (8.7 to 13.5) | 5 |
+
+None was kept. Even the last row, which no detector can reach after a partition, misses the limit in most runs, so a fix needs fewer sequential steps in both the election and the commit.
+
 **Cost.** A ballot has one more byte. On a lagging loop, also just after a pause, a lost message is resent after up to 1 s, and a first attempt holds its marks for up to 1.75 s.
 
 **Tests.** `DegradedMajorityTest.commitsOnStarvedMachinesAfterALeaderIsIsolated` and `electsLeadersOnStarvedMachinesAfterALeaderIsIsolated`.

@@ -35,11 +35,13 @@ The strict test itself predates shedding. It drew rounds in which one leader is 
 Two tests replace it. `mapStaysWhileLeadingMakesTheMachinesAboutEquallySlow` allows no change while the leaders differ twofold, over the same range, and failed on the old code.
 `leadersLeaveANodeThatIsFarSlowerThanOtherSlowNodes` requires the shedding.
 
-Two attempts to pass the strict form were not kept. Without them, 5 of 20 schedules leave the map unchanged.
+Three attempts to pass the strict form were not kept. Without them, 5 of 20 schedules leave the map unchanged.
 
 - With a factor of 16 instead of 4, 12 of 20 do.
 - If leaders move only while the other nodes lag by at most 4 ms, all 20 do, but `leadersLeaveANodeThatIsFarSlowerThanOtherSlowNodes` fails. Its iterations of up to 300 and 15 ms are within the range
   that the strict form draws, so the two tests demand opposite results. Under a load of 1,000/s in that case, 27% were on time instead of 69%.
+- If, in addition, an overloaded loop hands over its leaders by itself, both tests pass, since the map does not record that. The leaders still leave, and four other tests of `SlowNodeTest` fail:
+  elections start when a whole site or every machine is slow, and returns lose their backoff.
 
 `scripts/benchmark-failover` again isolates for 9 s in the last run of each kind. One run of each, with six nodes on three shared cores at 300/s, passed
 the audit. The leaders were back after 9.3 and 7.3 s, without errors at the return. It was not run at full load.

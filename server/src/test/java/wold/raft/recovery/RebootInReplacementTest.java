@@ -76,14 +76,7 @@ class RebootInReplacementTest extends OutageFixture {
     @ParameterizedTest
     @MethodSource("listReboots")
     void commitsAfterAMoveAtTheEndOfAShutdown(int nodeId, int delayMillis) {
-        startOutage();
-        TestNode node = cluster.getNode(nodeId);
-        node.host.beginShutdown();
-        cluster.runUntil(2_000, () -> node.host.getLeaderCount() == 0);
-        cluster.runUntil(7_000, () -> node.host.pinQuorumsForShutdown() == 0);
-        cluster.desiredVoters = REPLACEMENT_VOTERS;
-        cluster.runFor(delayMillis);
-        rebootNode(nodeId);
+        rebootAfterMoveInShutdown(REPLACEMENT_VOTERS, nodeId, delayMillis);
         assertReplacementFinishes();
     }
 
@@ -95,6 +88,15 @@ class RebootInReplacementTest extends OutageFixture {
         startMove(OTHER_SITE_VOTERS, EARLY_MILLIS, delayMillis);
         stopNode(nodeId);
         rebootNode(nodeId);
+        cluster.runFor(10_000);
+        assertCommit();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReboots")
+    void commitsAfterAMoveInAnotherSiteAtTheEndOfAShutdown(int nodeId, int delayMillis) {
+        cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
+        rebootAfterMoveInShutdown(OTHER_SITE_VOTERS, nodeId, delayMillis);
         cluster.runFor(10_000);
         assertCommit();
     }
@@ -191,6 +193,17 @@ class RebootInReplacementTest extends OutageFixture {
         return IntStream.rangeClosed(0, 14)
                 .boxed()
                 .flatMap(step -> Stream.of(nodeIds).map(nodeId -> Arguments.of(nodeId, 70 * step)));
+    }
+
+    private void rebootAfterMoveInShutdown(int[] desiredVoters, int nodeId, int delayMillis) {
+        startOutage();
+        TestNode node = cluster.getNode(nodeId);
+        node.host.beginShutdown();
+        cluster.runUntil(2_000, () -> node.host.getLeaderCount() == 0);
+        cluster.runUntil(7_000, () -> node.host.pinQuorumsForShutdown() == 0);
+        cluster.desiredVoters = desiredVoters;
+        cluster.runFor(delayMillis);
+        rebootNode(nodeId);
     }
 
     private boolean isJoint(int nodeId) {
