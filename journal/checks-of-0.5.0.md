@@ -72,7 +72,7 @@ The answer to an expired position depends on the `User-Agent` of Flink's connect
 
 Three testers of 0.4.0 found 12 bugs, and three of 4dcc7bbd found 11. All are fixed. Thirteen testers of the fixes found 37, many of them incomplete fixes or regressions. These remain:
 
-- [A reboot during a rebuild](bugs/reboot-during-replacement.md), and [one with five replicas](bugs/partial-vouching-blocks-recovery.md), can stop shards.
+- [A crash during a move between the remaining nodes](bugs/crash-during-move-in-outage.md) of an outage can stop shards.
 - [`cluster recover` of 0.4.0](bugs/old-recover-command-fails.md) fails against a node of 0.5.0.
 
 No tester has tried f2ca3d4e and 025cc463.

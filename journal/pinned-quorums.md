@@ -70,7 +70,7 @@ A test on real processes found both. The figures above are from that version.
 In 0.4.0 a replica vouched only while it was pinned itself, and pinned on its own suspicion. [A lossy link](bugs/lossy-link-pins-quorum.md) or [two planned stops](bugs/known-pinned-quorum.md)
 then stopped shards that 0.3.0 served. Only the replica that may lose its state needs the pin, so vouching is now independent of it.
 
-Each cell is one run of three real nodes with five shards. "Waits" means no commit in 20 s. The cells of 0.3.0 and 0.4.0 in the first row are the tester's. Those of 0.5.0 are from commit 32aaae55.
+Each cell of rows 1 to 10 is one run of three real nodes with five shards. "Waits" means no commit in 20 s. The cells of 0.3.0 and 0.4.0 in the first row are the tester's. Those of 0.5.0 are from commit 32aaae55.
 
 | | fault sequence | 0.3.0 | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- |
@@ -84,6 +84,10 @@ Each cell is one run of three real nodes with five shards. "Waits" means no comm
 | 8 | c crashes; 40 s later b crashes, and c starts | serves | waits | waits |
 | 9 | c stops, b stops 6 s later, a crashes, and b and c start | serves | waits | waits |
 | 10 | c crashes; 20 s later a and b restart; 12 s after they serve, b crashes and reboots | waits | waits | serves |
+| 11 | a crashes; 35 s later d replaces it; during those moves c crashes and reboots | waits | waits | serves |
+| 12 | Five replicas: b0 and b1 crash; 8 s later a0 stops; b0 starts; a0 reboots; 30 s later b0 stops and reboots | waits | waits | serves |
+
+Rows 11 and 12 ran on commit c8a9a426, and waited for 45 and 30 s. Row 11 has 120 shards and is a race: 0.4.0 waited in one of two runs, and 0.5.0 served in three of three. In row 12, 0.4.0 already waits after the start of b0.
 
 **No safe design serves both 6 and 8.** Take sequence 8, but let b only be cut off. a and c cannot tell the difference, so they commit. Now a returns to a copy of its disk from before c
 started, and reboots. Let a reach only b. Both then see sequence 6 with their roles exchanged, so they serve, without that commit. The same argument excludes serving both 5 and 9.
@@ -139,4 +143,3 @@ survives exactly such changes ([the bug](bugs/reboot-during-replacement.md)). On
 | Keep vouching while the pin's members are voters | `ReplicaModel` violates the invariant of vouching in 191 of 15,000 schedules (`VOUCHING_NEEDS_A_QUORUM`) |
 
 `ReplicaModel` got the rule first, and a sixth node, so that five voters change too. `SynchronousSchedule.runScheduleAfterPin` starts from a pinned quorum, which few schedules reach before a move.
-MODELCOUNTS

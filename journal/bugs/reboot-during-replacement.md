@@ -16,7 +16,7 @@ A test of two crashes in turn also showed that a rebooted winner of an election 
 Shutdowns and [other moves](crash-during-move-in-outage.md) wait for each other.
 
 **Tests.** `AbsentMemberTest.commitsAfterARebootDuringTheReplacementOfADeadVoter` was an expected failure. `RebootInReplacementTest` crashes or stops each partner every 70 ms of the move, and detects ten mutations.
-SCRIPTRESULT
+The tester's script passed three times with a crash, and once with SIGTERM. 3,000 simulator seeds from 34,000,000 pass.
 
 **Cost.** It needs cluster version 5. The new voter gets no entries, and the loss of a partner stops the shard, until the move has ended, which is about 0.3 s longer than before.
 A crash in the first 30 s of the outage still [waits](h5-reboot-during-site-outage.md), with or without a move.
