@@ -413,8 +413,9 @@ class RestoreInterruptionTest extends BackupTestBase {
                         retrying, tables, names, failingPrint, new PrintWriter(Writer.nullWriter())))
                 .isInstanceOf(CancellationException.class);
 
-        assertThatThrownBy(
-                        () -> RestoreCompletion.discardCompletedStates(retrying, tables, Set.of(names.getLast()), true))
+        var restores = RestoreCompletion.findCompletedRestores(retrying, tables, Set.of(names.getLast()), true);
+        assertThat(restores).containsExactly(new RestoreCompletion.CompletedRestore(names, false));
+        assertThatThrownBy(() -> restores.getFirst().discardStates(retrying, tables))
                 .hasMessageContaining("has completed");
         assertThat(listTables()).doesNotContainAnyElementsOf(stateNames);
     }
@@ -473,6 +474,17 @@ class RestoreInterruptionTest extends BackupTestBase {
         runRestore(directory.resolve("backup"), options).requireSuccess();
 
         assertThat(scanTable("repeated_completion_a")).hasSize(2);
+    }
+
+    @Test
+    void keepsTheCompletionOfTablesThatItsInputLacks() throws IOException {
+        String options = interruptReplacement(
+                "unrelated", (operation, body) -> operation.equals("PutItem") && body.contains("\"report/"));
+
+        runImport(writeExport("separate", createItems(1)), "--replace").requireSuccess();
+
+        assertThat(runRestore(directory.resolve("backup"), options).requireFailure())
+                .contains("has completed");
     }
 
     /** Restores {@code prefix}_a and {@code prefix}_b with one item each, without the deletion of the states, and returns the options of that command. */

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import wold.item.TableDefinition;
 import wold.time.RetentionPolicy;
+import wold.tools.backup.RestoreCompletion.CompletedRestore;
 import wold.tools.bench.Parallel;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
@@ -35,7 +36,8 @@ final class Restore {
     private final ClusterClient cluster;
     private final PrintWriter output;
     private final PrintWriter log;
-    private final InitialTables initialTables;
+    private final List<CompletedRestore> completedRestores;
+    private InitialTables initialTables;
 
     /** A listing that has the state tables of this restore, and none of a later one. */
     private InitialTables ownTables;
@@ -47,9 +49,10 @@ final class Restore {
         this.output = output;
         this.log = log;
         var _ = cluster.describeCluster();
-        initialTables = RestoreCompletion.discardCompletedStates(
+        initialTables = InitialTables.fetchTables(cluster);
+        completedRestores = RestoreCompletion.findCompletedRestores(
                 cluster,
-                InitialTables.fetchTables(cluster),
+                initialTables,
                 options.tableMappings.stream().map(Restore::parseTargetName).collect(Collectors.toSet()),
                 options.replacesTables || options.stagesOnly);
         ownTables = initialTables;
@@ -66,7 +69,12 @@ final class Restore {
                 : options.tableMappings.stream()
                         .map(mapping -> RestoreTables.getStateName(parseTargetName(mapping)))
                         .filter(initialTables::containsName);
+        Set<String> obsoleteNames = completedRestores.stream()
+                .flatMap(completed -> completed.targetNames().stream())
+                .map(RestoreTables::getStateName)
+                .collect(Collectors.toSet());
         return stateNames
+                .filter(name -> !obsoleteNames.contains(name))
                 .flatMap(name -> RestoreState.fetchLatestCutId(cluster, name, computeSelectionId()).stream())
                 .collect(Collectors.toSet());
     }
@@ -85,6 +93,14 @@ final class Restore {
         Map<String, TableExport> exportByName = new TreeMap<>();
         exports.forEach(export -> exportByName.put(export.schema().name(), export));
         List<Target> targets = selectTargets(exportByName);
+        // Without --table, only the input shows which restores this one follows.
+        Set<String> targetNames = Set.copyOf(listNames(targets));
+        for (CompletedRestore completed : completedRestores) {
+            if (completed.targetNames().stream().anyMatch(targetNames::contains)) {
+                initialTables = completed.discardStates(cluster, initialTables);
+                ownTables = initialTables;
+            }
+        }
         targets.forEach(target -> target.state().requireSameSource());
         if (targets.isEmpty()) {
             output.printf("Restored no table.%n").flush();

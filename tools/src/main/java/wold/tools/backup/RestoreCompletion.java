@@ -2,6 +2,7 @@ package wold.tools.backup;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,18 @@ final class RestoreCompletion {
     private static final int MAX_NAMES_PER_ENTRY = 1_000;
 
     private RestoreCompletion() {}
+
+    /** A restore whose states are obsolete. {@code isReported} means that it has printed its result. */
+    record CompletedRestore(List<String> targetNames, boolean isReported) {
+        /** Returns {@code tables} without the deleted ones, or throws after the deletion if the result may not have been printed. */
+        InitialTables discardStates(ClusterClient cluster, InitialTables tables) {
+            InitialTables remainingTables = deleteStates(cluster, tables, targetNames);
+            if (!isReported) {
+                throw createUnreportedError(targetNames);
+            }
+            return remainingTables;
+        }
+    }
 
     /**
      * {@code ownTables} has the state tables of this restore. No failure after the result line is thrown, because the caller would repeat a failed command, and
@@ -91,31 +104,24 @@ final class RestoreCompletion {
     }
 
     /**
-     * Deletes what complete restores of {@code selectedNames}, or of any table if that is empty, have left, so that this run is a new
-     * restore. Without {@code mayReplace}, it keeps the states while all their targets exist, and this run then ends that restore.
-     *
-     * @return {@code tables} without the deleted ones
+     * Returns the complete restores of {@code selectedNames}, or of any table if that is empty, after which this run is a new restore.
+     * Without {@code mayReplace}, it omits one whose targets all exist, and this run then ends that restore. It changes nothing.
      */
-    static InitialTables discardCompletedStates(
+    static List<CompletedRestore> findCompletedRestores(
             ClusterClient cluster, InitialTables tables, Set<String> selectedNames, boolean mayReplace) {
-        InitialTables remainingTables = tables;
-        for (String name : tables.tableIdByName().keySet()) {
+        List<CompletedRestore> restores = new ArrayList<>();
+        tables.tableIdByName().forEach((name, tableId) -> {
             var stateTable = new StateTable(cluster, name);
-            List<String> targetNames = RestoreTables.hasStateSuffix(name)
-                    ? fetchCompletedNames(stateTable, tables.getTableId(name))
-                    : List.of();
+            List<String> targetNames =
+                    RestoreTables.hasStateSuffix(name) ? fetchCompletedNames(stateTable, tableId) : List.of();
             if (targetNames.stream().anyMatch(target -> selectedNames.isEmpty() || selectedNames.contains(target))
                     && (mayReplace || !targetNames.stream().allMatch(tables::containsName))) {
-                boolean isReported = stateTable
-                        .getValue(REPORT_KEY_PREFIX + tables.getTableId(name))
-                        .isPresent();
-                remainingTables = deleteStates(cluster, remainingTables, targetNames);
-                if (!isReported) {
-                    throw createUnreportedError(targetNames);
-                }
+                restores.add(new CompletedRestore(
+                        targetNames,
+                        stateTable.getValue(REPORT_KEY_PREFIX + tableId).isPresent()));
             }
-        }
-        return remainingTables;
+        });
+        return restores;
     }
 
     /** The command may be meant to resume that restore, and must then not revert the writes that have followed it. */
