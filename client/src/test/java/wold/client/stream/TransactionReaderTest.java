@@ -171,6 +171,18 @@ class TransactionReaderTest {
     }
 
     @Test
+    void usesAnotherSiteAfterAProxysRequestTimeout() throws InterruptedException {
+        server.createContext("/proxy", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(408, -1);
+            exchange.close();
+        });
+        connection = createConnection("/proxy", "/");
+
+        assertThat(readAll(openReader())).hasSize(3);
+    }
+
+    @Test
     void signsWithTheClockOfANodeThatRejectedTheLocalOne() throws IOException, InterruptedException {
         try (var node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             connection = new StreamConnection(
