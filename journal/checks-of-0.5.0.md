@@ -86,4 +86,6 @@ No tester has tried f2ca3d4e and 025cc463.
 
 ## Leads that did not reproduce
 
+- A batch might never be answered if a write is throttled synchronously. The router always answers in a later task.
+- An update of a skipped item can leave its sort attributes too large together. The item then stays skipped, as the manual says.
 - `MapPlacement.getInitialTerm` might take a stale map for one that has lost a split. In three simulator runs, a node restarted after a recovery and a split, cut off and with an older map file. Its replicas stayed current: a node loads none that its map lacks.

@@ -7,7 +7,10 @@ public final class NodeFailures {
     private NodeFailures() {}
 
     public static boolean isNodeFailure(int statusCode, String errorCode, String message) {
-        return statusCode >= 500 || statusCode == HttpStatusCode.REQUEST_TIMEOUT || errorCode.equals("RequestTimeoutException") || isClockRejection(message);
+        return statusCode >= 500
+                || statusCode == HttpStatusCode.REQUEST_TIMEOUT
+                || errorCode.equals("RequestTimeoutException")
+                || isClockRejection(message);
     }
 
     /** The wrong clock may be that node's alone. A wrong secret has the same error code and another message. */

@@ -89,6 +89,21 @@ class AccessLogTest {
     }
 
     @Test
+    void logsInvalidRequestsThatNameTheTable() throws IOException {
+        sendRequest("PutItem", "{'Unknown':1,'Item':{'TableName':'accounts'},'TableName':'absent'}");
+        sendRequest("GetItem", "{'TableName':'accounts'}");
+        sendRequest("Scan", "{'Limit':0,'TableName':'accounts'}");
+        sendRequest("PutItem", "{'Item':{'member_id':{'N':'x'}},'TableName':'accounts'}");
+        sendRequest("BatchGetItem", "{'Unknown':[{}],'RequestItems':{'absent':{},'accounts':{}}}");
+        sendRequest("TransactGetItems", "{'TransactItems':[{'Get':{'Key':1}},{'Get':{'TableName':'accounts'}}]}");
+        sendRequest("Query", "{'TableName':'accounts',");
+
+        assertThat(readLines())
+                .hasSize(6)
+                .allMatch(line -> line.get("tables").toString().contains("accounts"));
+    }
+
+    @Test
     void answersAndLogsAnExceptionOfAnOperatorsOperation() throws IOException {
         assertThat(sendRequest("Throw", "{}")).startsWith("HTTP/1.1 500");
         assertThat(readLines()).singleElement().asString().contains("InternalServerError");

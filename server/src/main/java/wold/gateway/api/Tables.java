@@ -65,6 +65,14 @@ public final class Tables {
         }
     }
 
+    /** Records a table that the request names, whether or not its preparation has resolved it. */
+    void recordName(String nameOrArn) {
+        if (listViolations(nameOrArn, false).isEmpty() && scope.findOtherAccountId(nameOrArn) == null) {
+            String name = TableNames.extractName(nameOrArn);
+            recordAccess(name, catalog.getTable(name));
+        }
+    }
+
     /** The replay of a token can return an item of a deleted table. */
     private boolean wasLoggedBeforeDeletion(String name) {
         return catalog.getDeletedTables().entries().stream()
@@ -204,13 +212,8 @@ public final class Tables {
     public void checkTablesTogether(Stream<@Nullable String> namesOrArns) {
         List<String> names = namesOrArns.filter(Objects::nonNull).distinct().toList();
         hasSeveralTables = names.size() > 1;
-        // An error can end the request before a later table is resolved.
-        for (String nameOrArn : names) {
-            if (listViolations(nameOrArn, false).isEmpty() && scope.findOtherAccountId(nameOrArn) == null) {
-                String name = TableNames.extractName(nameOrArn);
-                recordAccess(name, catalog.getTable(name));
-            }
-        }
+        // A rejection can end the request before a later table is resolved.
+        names.forEach(this::recordName);
         if (names.stream().map(scope::findOtherAccountId).distinct().count() > 1) {
             throw new ValidationException("Invalid request! All tables in the request must be from a single account.");
         }
