@@ -143,3 +143,5 @@ survives exactly such changes ([the bug](bugs/reboot-during-replacement.md)). On
 | Keep vouching while the pin's members are voters | `ReplicaModel` violates the invariant of vouching in 191 of 15,000 schedules (`VOUCHING_NEEDS_A_QUORUM`) |
 
 `ReplicaModel` got the rule first, and a sixth node, so that five voters change too. `SynchronousSchedule.runScheduleAfterPin` starts from a pinned quorum, which few schedules reach before a move.
+With three and with five voters, 300,000 schedules of each start pass, and so do 20,000 of each of the model's own four kinds with pins.
+With six nodes, the check of liveness first failed because the model's pre-votes did not spread the candidate's term, as the code's do.
