@@ -18,9 +18,21 @@ The run on real processes with 65,534 shards was not repeated.
 **A growing partition.** A model tester of that fix found that such pages, and those that end after 4,096 shards, ended at the newest row of a partition that a client appends to, and so never left it (`slow_scan_follows_partition`).
 A page whose rows stay in the partition in which it starts now ends beyond it. Both cases of `leavesAGrowingPartitionInAPageThatEndsEarly` failed before. The script passes, with 4 of its 15 pages refused at their timeout.
 
-**Open.** With simulated iterations of up to 300 ms, 6 of 25 pages time out, and no `GetItem` does. `scansASmallTableWhileLoopIterationsTakeUpTo400Millis` is expected to fail.
+**Third fix.** The shortest page takes over twice as many messages in sequence as a `GetItem`, but had the same 2 s. Its gateway now waits 2.5 s longer, without resends, while the page's leader is unchanged.
+A slow leader also keeps a first pass for up to 5 s, since its expiry counted as a write. The cells are the failed pages of 90, with 64 simulated shards; a `GetItem` took up to 1.1, 1.6 and 2.05 s.
+
+| build | iterations of up to 200 ms | 300 ms | 400 ms |
+| --- | --- | --- | --- |
+| Before | 2 | 31 | 79 |
+| **Failed attempt:** four shards in the first round | 5 | 29 | 69 |
+| **Failed attempt:** the same, without the separate read of the first shard | 5 | 37 | 57 |
+| The longer wait | 0 | 0 | 1 |
+| With the longer first pass | 0 | 0 | 0 |
+
+`scansASmallTableWhileLoopIterationsTakeUpTo400Millis` was an expected failure, and `refusesNoneOfManyPagesWhileLoopIterationsTakeUpTo400Millis` fails without the longer first pass.
 
 **Failed attempt.** Windows that grow with the table's sparseness need five rounds. In the simulator, with 4,200 shards and iterations of up to 200 ms, 8 of 8 pages
 still timed out, since a `GetItem` alone takes 0.5 s there. It was reverted. With the second fix and a last window of 31 shards, 5 of 25 pages timed out, and with 256 all did.
 
 **Cost.** With over 4,096 shards, a scan of a small table takes up to 32 pages, some of them empty. On such slow loops a page covers about four shards, so a scan of tens of thousands of shards takes hours instead of failing.
+A `Scan` whose leader is reachable but silent gets 503 after 4.5 s instead of 2.

@@ -37,6 +37,9 @@ public final class RequestRouter {
     /** At this rate a loop iterates at least once per period, so polling is as prompt as a Watch and its answer. */
     private static final int MIN_NOTICES_PER_BUSY_TICK = 4;
 
+    /** The share of the request timeout by which a scan may exceed it. The sum is below the 5 s for which a drain waits. */
+    private static final int SCAN_GRACE_PERCENT = 125;
+
     private static final int MAX_TICK_MILLIS = 25;
     private static final int BLOCK_ID_BITS = 4;
 
@@ -393,12 +396,27 @@ public final class RequestRouter {
         if (pending.callback == null) {
             return;
         }
-        if (timers.getNowMillis() >= pending.deadlineMillis || !router.canReachMajority()) {
+        boolean isOverdue = timers.getNowMillis() >= pending.deadlineMillis;
+        if ((isOverdue && !isScanRunning(pending)) || !router.canReachMajority()) {
             completeRequest(pending, createTimeoutResult(pending), null);
             return;
         }
-        resendIfDue(pending);
+        if (!isOverdue) {
+            resendIfDue(pending);
+        }
         pending.timerId = timers.scheduleTask(CHECK_MILLIS, pending);
+    }
+
+    /**
+     * Returns whether the leader may still answer an overdue scan of several shards. It starts no optional round after the
+     * deadline, but the shortest page takes over twice as many messages in sequence as a read of one shard.
+     */
+    private boolean isScanRunning(PendingRequest pending) {
+        return pending.request instanceof Request.ReadShards(Request.Range _)
+                && pending.outstanding
+                && router.getTarget(pending.shard) == pending.targetId
+                && timers.getNowMillis() - pending.deadlineMillis
+                        < settings.get().requestTimeoutMillis() * SCAN_GRACE_PERCENT / 100;
     }
 
     private void resendIfDue(PendingRequest pending) {

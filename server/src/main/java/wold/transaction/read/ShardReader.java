@@ -108,10 +108,13 @@ public final class ShardReader {
     public void handleCollect(ShardLeader leader, Caller caller, Request.Collect collect) {
         Position[] evaluatedAt = {leader.getTailPosition()};
         List<Mark> returnedMarks = new ArrayList<>();
+        long expiryMillis = Math.max(
+                caller.deadlineMillis(),
+                timers.getNowMillis() + context.settings().get().getSecondPassWaitMillis());
         Runnable onEvaluation = () -> {
             evaluatedAt[0] = leader.getTailPosition();
             context.getCollectedReads(leader)
-                    .addRead(new CollectedRead(collect, evaluatedAt[0], returnedMarks, null, caller.deadlineMillis()));
+                    .addRead(new CollectedRead(collect, evaluatedAt[0], returnedMarks, null, expiryMillis));
         };
         Consumer<Result> onResult = result -> {
             if (collect.selection() instanceof Request.Range range

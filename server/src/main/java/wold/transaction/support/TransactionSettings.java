@@ -52,6 +52,11 @@ public record TransactionSettings(
         return 5L * resendMillis;
     }
 
+    /** Returns the minimum time for which a leader keeps a first pass. On slow loops it exceeds {@code requestTimeoutMillis}. */
+    public long getSecondPassWaitMillis() {
+        return 5L * resendMillis;
+    }
+
     /**
      * Returns settings in which a message is resent after no less than twice {@code roundTripMillis}, but within half
      * of the request's time. On a slow path, resends and abandoned attempts would only add to the delay.

@@ -1,6 +1,8 @@
 package wold.simulation.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.SimulatedNetwork.MessageFilter.DROP;
+import static wold.simulation.SimulatedNetwork.MessageFilter.PASS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,10 +11,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.Items;
 import wold.item.KeySchema;
+import wold.simulation.Scenario;
 import wold.simulation.Scheduler;
 import wold.simulation.SimulatedApi;
 import wold.simulation.Simulation;
@@ -56,16 +58,13 @@ class SparseScanTest {
     @Test
     void scansASmallTableWhileLoopIterationsTakeUpTo200Millis() {
         assertThat(SimulatedApi.getErrorType(
-                        startSlowCluster(50, 100, 200).sendRequest("Scan", "{'TableName': 'sparse'}")))
+                        startSlowCluster(1024, List.of(50, 100, 200)).sendRequest("Scan", "{'TableName': 'sparse'}")))
                 .isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "H53: the first rounds of a page exceed the request's timeout",
-            withExceptions = AssertionError.class)
     void scansASmallTableWhileLoopIterationsTakeUpTo400Millis() {
-        SimulatedApi api = startSlowCluster(50, 100, 200, 400);
+        SimulatedApi api = startSlowCluster(1024, List.of(50, 100, 200, 400));
 
         for (int count = 0; count < 10; count++) {
             assertThat(SimulatedApi.getErrorType(api.sendRequest("Scan", "{'TableName': 'sparse'}")))
@@ -73,9 +72,33 @@ class SparseScanTest {
         }
     }
 
+    /** The first pass of about one page in 100 precedes its second pass by more than the request's timeout. */
+    @Test
+    void refusesNoneOfManyPagesWhileLoopIterationsTakeUpTo400Millis() {
+        SimulatedApi api = startSlowCluster(16, List.of(50, 100, 200, 400));
+
+        for (int count = 0; count < 300; count++) {
+            api.sendSuccessfulRequest("Scan", "{'TableName': 'sparse'}");
+        }
+    }
+
+    @Test
+    void timesOutAPageWhoseLeaderDoesNotAnswerBeforeADrainWouldEnd() {
+        var scenario = new Scenario();
+        var api = new SimulatedApi(scenario.cluster);
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("sparse"));
+        scenario.scheduler.runFor(Scheduler.SECOND);
+        scenario.cluster.network.addFilter((_, _, type, _) -> type == Scenario.CALL ? DROP : PASS);
+        long startNanos = scenario.scheduler.getNanos();
+
+        assertThat(SimulatedApi.getErrorType(api.sendRequest("Scan", "{'TableName': 'sparse'}")))
+                .isEqualTo("ServiceUnavailable");
+        assertThat(scenario.scheduler.getNanos() - startNanos).isLessThan(5 * Scheduler.SECOND);
+    }
+
     /** Creates the table {@code sparse}, lengthens the loop iterations in steps, and checks that a GetItem still succeeds. */
-    private static SimulatedApi startSlowCluster(long... iterationMillis) {
-        var simulation = new Simulation(new Scheduler(1, null), SimulationSettings.createLarge(1, 0, 1024));
+    private static SimulatedApi startSlowCluster(int shardCount, List<Integer> iterationMillis) {
+        var simulation = new Simulation(new Scheduler(1, null), SimulationSettings.createLarge(1, 0, shardCount));
         simulation.startCluster();
         var api = new SimulatedApi(simulation.cluster);
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("sparse"));
