@@ -9,7 +9,7 @@ its changes, and it refuses the page that restarts the recording.
 
 **Fix.** Hiding a table cancels its backfills, and the controller's poll restarts them after an undeletion. That poll also starts and prolongs the recording on every shard, so a long queue no longer loses it.
 
-**Test.** `BusyBackfillTest.isNotDelayedByTheBackfillsOfDeletedTables` failed before.
+**Test.** `BusyBackfillTest.isNotDelayedByTheBackfillsOfDeletedTables` failed before. `endsAlthoughItsPagesAreRarerThanTheExpiryOfRecordedChanges` fails if the poll does not prolong the recording.
 
 **Cost.** Every shard records the changes of its entries for the whole of a backfill, for 5 to 10 s each.
 
