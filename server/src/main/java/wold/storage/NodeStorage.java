@@ -218,7 +218,8 @@ public final class NodeStorage implements AutoCloseable {
                 context.monitor().getFreeBytes(),
                 stallDetector.getStallNanos(),
                 keyRotation.getPurgeWallMillis(),
-                getSeries().getFileBytes());
+                getSeries().getFileBytes(),
+                checkpointer.measureReplaySize());
     }
 
     /** Called after the loops have stopped. Writes nothing, so the next start is the same as after a crash. */

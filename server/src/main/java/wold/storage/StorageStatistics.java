@@ -1,5 +1,7 @@
 package wold.storage;
 
+import wold.storage.checkpoint.ReplaySize;
+
 /**
  * Counters since the node started, and current sizes.
  *
@@ -20,4 +22,5 @@ public record StorageStatistics(
         long freeDiskBytes,
         long stallNanos,
         long purgeWallMillis,
-        long streamFileBytes) {}
+        long streamFileBytes,
+        ReplaySize replaySize) {}

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -557,6 +558,35 @@ class DiskFaultTest {
         assertThatThrownBy(() -> new StorageTestNode(root, StorageTestNode.SETTINGS, "other", 1, 0))
                 .hasMessageContaining("belongs to nodeId=1 of cluster=cluster");
         assertIdentityKept();
+    }
+
+    @Test
+    void reportsTheLogThatAStartWouldReplay() {
+        runNode(node -> {
+            node.commitRecords("a".repeat(10_000));
+            assertThat(node.storage.getStatistics().replaySize().byteCount()).isBetween(10_000L, 12_000L);
+        });
+        runNode(node -> {
+            assertThat(node.storage.getStatistics().replaySize().byteCount()).isBetween(10_000L, 12_000L);
+            node.completeCheckpoint();
+            assertThat(node.storage.getStatistics().replaySize().byteCount()).isLessThan(2_000);
+        });
+    }
+
+    @Test
+    void reportsTheGrowthOfTheLogUntilWritesHaveStopped() {
+        runNode(node -> {
+            node.advanceClock(TimeUnit.SECONDS.toNanos(10));
+            node.commitRecords("a".repeat(10_000));
+            assertThat(node.storage.getStatistics().replaySize().bytesPerSecond())
+                    .isBetween(900L, 1_200L);
+            for (int count = 0; count < 2; count++) {
+                node.commitRecords("b");
+                node.completeCheckpoint();
+            }
+            assertThat(node.storage.getStatistics().replaySize().bytesPerSecond())
+                    .isZero();
+        });
     }
 
     @Test

@@ -16,8 +16,10 @@ import wold.node.Node;
 import wold.node.NodeStatus;
 import wold.node.StartupException;
 import wold.node.config.NodeConfig;
+import wold.node.config.Resources;
 import wold.node.tls.TlsReloader;
 import wold.routing.NodeEntry;
+import wold.storage.checkpoint.ReplaySize;
 import wold.storage.environment.ClusterIdFile;
 import wold.time.Clock;
 import wold.transport.Transport;
@@ -28,6 +30,9 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
 
     /** Exceeds the interval of an idle link's pings. */
     private static final long PONG_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    /** The limit of {@link DrainSequence}. */
+    private static final int MAX_STOP_SECONDS = 22;
 
     /** Throws {@link StartupException} if the next start would fail on the node's present files. */
     void checkFiles() {
@@ -41,6 +46,10 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
         checkDirectory("witness_directory", config.getWitnessFile().resolveSibling(""));
         checkDirectory("marker_directory", config.markerDirectory());
         checkDirectory("access_log_directory", config.accessLogDirectory());
+        checkReplayLimit(
+                runningConfig.resources(),
+                config.resources(),
+                node.getStorageStatistics().replaySize());
         if (config.tls() != null) {
             TlsReloader.checkFiles(config.tls(), config.identity().self());
         }
@@ -51,6 +60,17 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
         if (!usedKeyId.isEmpty() && !keyIds.contains(usedKeyId)) {
             throw new StartupException("the data is encrypted under the master key with id=" + usedKeyId
                     + ", but the configured master keys have ids=" + keyIds);
+        }
+    }
+
+    /** A start with a smaller heap refuses a log that it cannot replay. The log grows until the process exits. */
+    static void checkReplayLimit(Resources running, Resources next, ReplaySize replaySize) {
+        long logBytes = replaySize.estimateBytesAfter(MAX_STOP_SECONDS);
+        if (next.getMaxReplayBytes() < running.getMaxReplayBytes() && logBytes > next.getMaxReplayBytes()) {
+            throw new StartupException(
+                    ("memory_mib=%d can replay maxReplayBytes=%d, but the log may have logBytes=%d at the stop. "
+                                    + "Stop writes for two minutes, or restore memory_mib=%d")
+                            .formatted(next.memoryMib(), next.getMaxReplayBytes(), logBytes, running.memoryMib()));
         }
     }
 

@@ -71,6 +71,9 @@ public final class Checkpointer {
         RELEASING
     }
 
+    /** The log's byte count at a time. */
+    private record LogPosition(long byteCount, long nanos) {}
+
     private final StorageContext context;
     private final RecoveredDisk disk;
 
@@ -95,6 +98,12 @@ public final class Checkpointer {
     /** The log's byte count when the last checkpoint froze. */
     private long frozenLogBytes;
 
+    /** The start of the latest checkpoint, of the last complete one, and of the one before that. */
+    private LogPosition checkpointStart;
+
+    private LogPosition replayStart;
+    private LogPosition previousReplayStart;
+
     private long lastCheckpointNanos;
     private long checkpointCount;
     private long requestedCheckpointCount;
@@ -112,6 +121,17 @@ public final class Checkpointer {
         this.writeTask = new PacedTask(context, context.environment().checkpointExecutor(), this::runWriteStep);
         this.pace = createPace(0);
         this.frozenLogBytes = -disk.recoveredLog().totalBytes();
+        checkpointStart = new LogPosition(0, context.clock().getNanos());
+        replayStart = checkpointStart;
+        previousReplayStart = checkpointStart;
+    }
+
+    public synchronized ReplaySize measureReplaySize() {
+        long writtenBytes = disk.log().getProgress().writtenBytes();
+        long recoveredBytes = checkpointCount == 0 ? disk.recoveredLog().totalBytes() : 0;
+        double seconds = Math.max(1, (context.clock().getNanos() - previousReplayStart.nanos()) / 1e9);
+        return new ReplaySize(recoveredBytes + writtenBytes - replayStart.byteCount(), (long)
+                ((writtenBytes - previousReplayStart.byteCount()) / seconds));
     }
 
     public Pressure getPressure() {
@@ -196,6 +216,7 @@ public final class Checkpointer {
             phase = Phase.FREEZING;
             triggerFraction = random.nextDouble(0.7, 1);
             replaySequence = progress.sequence();
+            checkpointStart = new LogPosition(progress.writtenBytes(), nowNanos);
             loops.forEach(Loop::requestFreeze);
         }
     }
@@ -261,6 +282,8 @@ public final class Checkpointer {
             pace = createPace(0);
             writtenShare = 1;
             checkpointCount++;
+            previousReplayStart = replayStart;
+            replayStart = checkpointStart;
             checkpointRowCount += currentWriter.getRowCount();
             disk.log().setPaused(false);
             loops.forEach(Loop::requestRelease);
