@@ -37,9 +37,14 @@ public final class EligibilityMeter {
     /** After a single pause, the mean lag is below {@link #OVERLOADED_LAG_NANOS} again within 200 ms. */
     private static final long MIN_OVERLOAD_DURATION_NANOS = MILLISECONDS.toNanos(500);
 
+    private static final int HEAVY_LOAD_CPU_PERCENT = 50;
+
+    private final int[] cpuPercents = new int[SAMPLE_COUNT];
     private final int[] waitPercents = new int[SAMPLE_COUNT];
     private ResourceMeter resourceMeter = ResourceMeter.NONE;
     private ThreadTimes sampledTimes = new ThreadTimes(0, 0);
+    private long sampleNanos;
+    private boolean isHeavilyLoaded;
     private boolean wasStarved;
     private int sampleIndex;
     private int medianWaitPercent;
@@ -59,6 +64,11 @@ public final class EligibilityMeter {
 
     public LeaderEligibility getEligibility() {
         return eligibility;
+    }
+
+    /** Returns whether the loop has run for over half of the time in most of the recent samples. */
+    boolean isHeavilyLoaded() {
+        return isHeavilyLoaded;
     }
 
     /**
@@ -111,12 +121,17 @@ public final class EligibilityMeter {
     private void sampleCoreWait(long nowNanos) {
         ThreadTimes times = resourceMeter.readThreadTimes();
         long busyNanos = times.busyNanos() - sampledTimes.busyNanos();
-        long waitNanos = busyNanos - (times.cpuNanos() - sampledTimes.cpuNanos());
+        long cpuNanos = times.cpuNanos() - sampledTimes.cpuNanos();
+        long waitNanos = busyNanos - cpuNanos;
+        int cpuPercent = Math.clamp(100 * cpuNanos / Math.max(nowNanos - sampleNanos, SAMPLE_INTERVAL_NANOS), 0, 100);
         sampledTimes = times;
+        sampleNanos = nowNanos;
         for (int count = busyNanos >= 2 * SAMPLE_INTERVAL_NANOS ? 2 : 1; count > 0; count--) {
             waitPercents[sampleIndex] = Math.clamp(100 * waitNanos / Math.max(busyNanos, MIN_BUSY_NANOS), 0, 100);
+            cpuPercents[sampleIndex] = cpuPercent;
             sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
         }
+        isHeavilyLoaded = Arrays.stream(cpuPercents).sorted().toArray()[SAMPLE_COUNT / 2] > HEAVY_LOAD_CPU_PERCENT;
         int[] sortedPercents = Arrays.stream(waitPercents).sorted().toArray();
         medianWaitPercent = sortedPercents[SAMPLE_COUNT / 2];
         // If all nodes lose their cores at once, a follower reports that one sample before its leader is starved.

@@ -89,6 +89,9 @@ public final class RaftLoop {
     long remainingApplyCount;
     DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
     public boolean isShuttingDown;
+    /** Is not updated during a shutdown, in which the load leaves with the leaders. */
+    public boolean wasHeavilyLoaded;
+
     public boolean isWarmingUp;
     long appliedByteCount;
     /** Lowers the rate that {@code catchUpWindowBytes} sets. */
@@ -174,6 +177,9 @@ public final class RaftLoop {
     }
 
     void updateEligibility(boolean hasBlockedDiskOperation) {
+        if (!isShuttingDown) {
+            wasHeavilyLoaded = eligibilityMeter.isHeavilyLoaded();
+        }
         if (isDiskStalled || hasBlockedDiskOperation) {
             eligibility = LeaderEligibility.BLOCKED_DISK;
         } else {

@@ -33,7 +33,11 @@ public final class TransferPacer {
         }
         boolean isUrgent = (isShed && loop.isLagging()) || loop.isShuttingDown;
         // A stopping node still serves its shards, and has time for the slow handover.
-        boolean isTargetSlow = target.isLagging() || target.isUncompiled() || target.isWarmingUp();
+        // Even a warm successor compiles some code, and cannot carry a heavy load meanwhile.
+        boolean isTargetSlow = target.isLagging()
+                || target.isUncompiled()
+                || target.isWarmingUp()
+                || (loop.isShuttingDown && loop.wasHeavilyLoaded);
         double heartbeatCount = isTargetSlow || (loop.isLagging() && !isUrgent)
                 ? HEARTBEATS_PER_LAGGING_HANDOVER
                 : HEARTBEATS_PER_HANDOVER;

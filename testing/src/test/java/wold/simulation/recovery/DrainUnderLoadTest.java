@@ -2,6 +2,8 @@ package wold.simulation.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
+import static wold.simulation.Scenario.SITE_B;
+import static wold.simulation.Scenario.SITE_C;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
@@ -26,6 +28,26 @@ class DrainUnderLoadTest {
     @Test
     void givesNoErrorAtSeventyPercentOfTheSustainedRate() {
         assertDrainWithoutErrors(4_000);
+    }
+
+    /** Despite its warm-up, a real successor's compilers took half of a core for 3 s (journal/bugs/drain-overloads-busy-successor.md). */
+    @Test
+    void givesNoErrorWhileAWarmSuccessorCompilesTheRestOfItsCode() {
+        SimulatedMachine successor = load.cluster.listSite(SITE_B).getFirst();
+        successor.stepCostNanos *= 2;
+        load.scheduler.scheduleTask(5 * SECOND, () -> successor.stepCostNanos = OpenLoad.STEP_COST_NANOS);
+
+        assertDrainWithoutErrors(4_500);
+    }
+
+    @Test
+    void handsOverWithinTwoSecondsAtALowLoad() {
+        load.runPhase(1_000, 2 * SECOND);
+        RaftHost raft = leader.getProcess().loops.getFirst().getNodeLoop().getRaft();
+        raft.beginShutdown();
+        load.runPhase(1_000, 2 * SECOND);
+
+        assertThat(raft.getLeaderCount()).isZero();
     }
 
     @Test
@@ -59,6 +81,40 @@ class DrainUnderLoadTest {
         }
 
         assertThat(refusalCount).isZero();
+    }
+
+    @Test
+    void givesNoErrorNearTheSustainedRate() {
+        assertNoErrorNearTheSustainedRate(6 * MILLISECOND);
+    }
+
+    /** A real leader's collector paused it for 2% of the time, and for up to 12% while it retained a follower's log (journal/rolling-restarts.md). */
+    @Test
+    @ExpectedToFail(
+            value = "Until a follower has caught up, the leader retains its log and serves half of its clients",
+            withExceptions = AssertionError.class)
+    void givesNoErrorNearTheSustainedRateWhileAFollowerRestarts() {
+        SimulatedMachine follower = load.cluster.listSite(SITE_C).getFirst();
+        Scenario.killMachine(follower);
+        load.scheduler.scheduleTask(4 * SECOND, () -> {
+            follower.startProcess();
+            load.setRefusingClients(follower, true);
+        });
+
+        assertNoErrorNearTheSustainedRate(40 * MILLISECOND);
+    }
+
+    /** The leader pauses three times per second. Its steps cost four times as much, so that it sustains about 1,700/s. */
+    private void assertNoErrorNearTheSustainedRate(long pauseNanos) {
+        load.cluster.machines.forEach(machine -> machine.stepCostNanos *= 4);
+        List<Phase> phases = new ArrayList<>();
+        for (int count = 0; count < 24; count++) {
+            leader.getProcess().pauseFor(pauseNanos);
+            phases.add(load.runPhase(1_660, SECOND / 3));
+        }
+        load.scheduler.runFor(SECOND);
+
+        assertThat(phases.stream().mapToInt(phase -> phase.refusalCount).sum()).isZero();
     }
 
     private void assertDrainWithoutErrors(int ratePerSecond) {
