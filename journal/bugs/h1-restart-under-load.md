@@ -37,6 +37,9 @@ So the fix removes the second fall, but these few runs show no shorter recovery.
 within the spread of equal runs. A niceness of 7 for the compiler reached two thirds of the rate sooner, and 90% later. Without the optimizing compiler, the loop needed 60% more CPU for good,
 which would turn a slow recovery into a permanent overload.
 
+**Leaders in two sites** would halve each leader's work while it compiles. In the model below, `leader_sites = 2` had 89% on time after 12 s instead of 71%, and recovered after 22 s instead of 30.
+That still misses the target, and gathering the leaders afterwards costs a handover, so it was not built.
+
 **Cost.** A single restarted node that lags only for its compilers keeps the leaders that it has received, if it is its site's only node.
 
 **Tests.** `JvmTimeAccountTest`, which fails without the credit.

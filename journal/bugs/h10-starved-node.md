@@ -33,7 +33,17 @@ It now sheds all leaders at once, and an urgent handover keeps its credit. `hold
 | The same, a vote timeout of 1.75 s, and resends after 1 s | 23 to 79% | 974 to 1,245 |
 
 So the window of `AdmissionQueue`, which closes at a latency of a third of a second, and the timeouts each explain a part. The healthy leaders do not lag, so their timeouts
-do not grow. No attempt reached 75% in every second, and none was kept. The remaining refusals were not traced; the starved gateway is their likely source.
+do not grow. No attempt reached 75% in every second, and none was kept.
+
+The remaining refusals came from the starved gateway, which has a quarter of the clients once a site is lost. A later attempt let it answer 503, with clients that then avoid it for a second:
+
+| attempt | within 1 s, by second, from 5 to 20 s after the fault | refusals by the other nodes |
+| --- | --- | --- |
+| 503 from a follower whose iterations are very late | 10 to 83% | About 13,000 in all |
+| The same, and the window of 4,096 | 27 to 81% | None |
+| The same, a vote timeout of 1.75 s, and resends after 1 s | 12 to 95% | None |
+
+So transactions stay late without any refusal: each commit of that node's shards waits for its iterations. Only moving its replicas would help, which copies their data during the outage. None was kept.
 
 **Reproduced on real processes,** which showed one more cause. Six nodes had one core each, and stock clients sent 1,500/s. One node of the second site shared its core with six busy
 processes, which made 0% late. The first site was then paused. The starved node kept its 61 leaders, because leaders were only shed to the other of the first two sites.

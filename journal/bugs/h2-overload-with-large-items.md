@@ -50,7 +50,10 @@ Such a transaction writes 7 KB of log. A slow disk thus bounds the rate, but a h
 
 **Tests.** `GarbageSamplingTest` had 1,024 reads in one step without the fix. `OverloadTest.holdsTheRateThatASlowDiskSustainsUnderOverloadWithLargeItems`
 guards the rate on a slow disk, and passed before the fix too.
-`recoversOnAStarvedCheckpointThreadDuringMerges` is expected to fail, with 75% on time. It charges the leader's checkpoint thread for each byte that it writes.
+`recoversOnAStarvedCheckpointThreadDuringMerges` had 75% on time before the later change. It charges the leader's checkpoint thread for each byte that it writes.
 Its control ends the overload before the first merges, and passes. Goodput also recovers in that model if merges run on an executor that is not charged.
 
-**Later change.** Merges without a backlog now yield to an urgent checkpoint ([slow-leaders.md](../slow-leaders.md)), and that test passes. The runs with 2 KB items were not repeated.
+**Later change.** Merges without a backlog now yield to an urgent checkpoint ([slow-leaders.md](../slow-leaders.md)), and that test passes. In one more run with 2 KB items and an overload of 76 s, all purchases were on time again 4 s after its end.
+
+**Open.** In that run, goodput still fell from 2,600 to 3,300/s to 1,160 to 1,590/s at the 32nd checkpoint, when merges have a backlog and no longer yield. The checkpoint thread then had the 4% of the core that its niceness allows, and the loop 20%.
+`holdsGoodputOnAStarvedCheckpointThreadWhileMergesHaveABacklog` is expected to fail, with a quarter of its earlier goodput.
