@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StripeSenderTest {
     /** With one frame each 2 ms, this is 100 Mbit/s. */
@@ -45,6 +46,18 @@ class StripeSenderTest {
         assertThat(link.rate.hasCollapsed(link.getNanos())).isFalse();
         link.lossRate = 0.36;
         link.sendFrames(FRAME_BYTES, 2, 800);
+        assertThat(link.rate.hasCollapsed(link.getNanos())).isTrue();
+    }
+
+    /** A loss of 20% in each direction causes these retransmissions. A silent peer is suspected within 300 ms. */
+    @Test
+    @ExpectedToFail(
+            value = "A collapse needs 150 ms of retransmissions, which begin only after their timeouts",
+            withExceptions = AssertionError.class)
+    void busyLinkReportsACollapseAsSoonAsASilentPeerIsSuspected() {
+        link.sendFrames(FRAME_BYTES, 2, 12_000);
+        link.lossRate = 0.36;
+        link.sendFrames(FRAME_BYTES, 2, 300);
         assertThat(link.rate.hasCollapsed(link.getNanos())).isTrue();
     }
 

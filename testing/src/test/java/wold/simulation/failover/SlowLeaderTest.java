@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.node.Node;
 import wold.simulation.OpenLoad;
 import wold.simulation.OpenLoad.Phase;
 import wold.simulation.SimulatedMachine;
@@ -43,5 +46,33 @@ class SlowLeaderTest {
 
         assertThat(phase.getOnTimeShare()).isGreaterThanOrEqualTo(0.999);
         assertThat(phase.refusalCount).isZero();
+    }
+
+    @Test
+    void refusesNothingDuringCheckpoints() {
+        assertNoRefusalDuringCheckpoints(0);
+    }
+
+    /** On real nodes, the write buffer filled in a checkpoint of 6 s (journal/slow-leaders.md). */
+    @Test
+    @ExpectedToFail(
+            value = "A checkpoint's syncs run in sequence, and the writes that arrive meanwhile exceed its space",
+            withExceptions = AssertionError.class)
+    void refusesNothingDuringCheckpointsWithSlowSyncs() {
+        assertNoRefusalDuringCheckpoints(300);
+    }
+
+    private static void assertNoRefusalDuringCheckpoints(int syncMillis) {
+        var puts = new OpenLoad(1, 2, /* failsOver= */ true);
+        puts.usePuts(512);
+        puts.runPhase(500, SECOND);
+        puts.slowMachine.extraDiskLatencyNanos = syncMillis * MILLISECOND;
+        Node node = puts.slowMachine.getProcess().getNode();
+        long checkpointCount = node.getStorageStatistics().checkpointCount();
+        Phase phase = puts.runPhase(500, 10 * SECOND);
+        puts.scheduler.runFor(SECOND);
+
+        assertThat(phase.refusalCount).isZero();
+        assertThat(node.getStorageStatistics().checkpointCount()).isGreaterThan(checkpointCount);
     }
 }

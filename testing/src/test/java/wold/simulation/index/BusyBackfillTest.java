@@ -99,9 +99,8 @@ class BusyBackfillTest {
         String key = table.findKey(COORDINATOR_SHARD);
         table.putMember(key, table.findKey(NEIGHBOR_SHARD));
         String blockedPut = formatPut(key, table.findKey(REMOTE_SHARD));
-        List<String> names = IntStream.range(0, 30)
-                .mapToObj(number -> "blocked-" + number)
-                .toList();
+        List<String> names =
+                IntStream.range(0, 30).mapToObj(number -> "blocked-" + number).toList();
         for (String name : names) {
             api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(name));
             api.sendSuccessfulRequest("PutItem", "{'TableName':'%s',%s}".formatted(name, blockedPut));

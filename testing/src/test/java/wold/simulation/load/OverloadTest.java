@@ -7,6 +7,7 @@ import static wold.simulation.Scheduler.SECOND;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.raft.RaftHost;
 import wold.simulation.OpenLoad;
 import wold.simulation.OpenLoad.Phase;
@@ -58,6 +59,19 @@ class OverloadTest {
     @Test
     void recoversOnAStarvedCheckpointThreadDuringMerges() {
         assertRecoveryOnAStarvedCheckpointThread(32 * SECOND);
+    }
+
+    @Test
+    void holdsGoodputOnAStarvedCheckpointThreadWhileMergesHaveNoBacklog() {
+        assertGoodputOnAStarvedCheckpointThread(4 * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "H2: merges that have a backlog take most of the thread whose checkpoints pace the writes",
+            withExceptions = AssertionError.class)
+    void holdsGoodputOnAStarvedCheckpointThreadWhileMergesHaveABacklog() {
+        assertGoodputOnAStarvedCheckpointThread(14 * SECOND);
     }
 
     @Test
@@ -128,9 +142,22 @@ class OverloadTest {
         assertThat(phase.getUnrelatedOnTimeShare()).isGreaterThan(0.97);
     }
 
+    /** Compares two periods of one overload, which are {@code gapNanos} apart. */
+    private static void assertGoodputOnAStarvedCheckpointThread(long gapNanos) {
+        int ratePerSecond = 800;
+        OpenLoad load = createLoadWithStarvedCheckpointThread(512 << 10);
+        load.runPhase(ratePerSecond, 2 * SECOND);
+        Phase first = load.runPhase(ratePerSecond, 3 * SECOND);
+        load.runPhase(ratePerSecond, gapNanos);
+        Phase last = load.runPhase(ratePerSecond, 3 * SECOND);
+        load.scheduler.runFor(SECOND);
+
+        assertThat(first.refusalCount).isPositive();
+        assertThat(last.getGoodputPerSecond()).isGreaterThan(0.75 * first.getGoodputPerSecond());
+    }
+
     /** The leader's checkpoints alone sustain 1.7 times the base rate. Its merges start after about 25 s of overload. */
-    private static void assertRecoveryOnAStarvedCheckpointThread(long overloadNanos) {
-        int baseRate = 300;
+    private static OpenLoad createLoadWithStarvedCheckpointThread(int checkpointLogBytes) {
         // The leader needs the page size and the fan-in of a real node, since they determine the steps of a merge.
         var load = new OpenLoad(
                 1,
@@ -139,15 +166,21 @@ class OverloadTest {
                 (machine, storage) -> machine.site == Scenario.SITE_A
                         ? new StorageSettings(
                                 256 << 20,
-                                4 << 20,
+                                checkpointLogBytes,
                                 storage.checkpointIntervalNanos(),
-                                4 << 20,
+                                checkpointLogBytes,
                                 StorageSettings.DEFAULT.logBlockBytes(),
                                 storage.reserveBytes(),
                                 /* trustDisk= */ false)
                         : storage.withMemoryBytes(32 << 20));
         load.usePuts(2048);
         load.slowMachine.checkpointByteCostNanos = 400;
+        return load;
+    }
+
+    private static void assertRecoveryOnAStarvedCheckpointThread(long overloadNanos) {
+        int baseRate = 300;
+        OpenLoad load = createLoadWithStarvedCheckpointThread(4 << 20);
         load.runPhase(baseRate, 4 * SECOND);
         load.runPhase(4 * baseRate, overloadNanos);
         load.runPhase(baseRate, 2 * SECOND);
