@@ -64,7 +64,7 @@ A model listed where the documents of 0.4.0 promised less than the brief, contra
 | Hosts have the master key beside the encrypted secret, upgraded clusters stay plaintext, and renewal revokes nothing | Kept. security.md gives the steps for a key service and for encryption, and removing a node revokes its certificate |
 | A purge omits outdated replicas and disks from before a recovery | [Fixed](bugs/f13-purge-omits-outdated-replicas.md) |
 | The access log loses lines uncounted, and no example alert covers that or a late purge | [Fixed](bugs/n4-kill-loses-access-log-lines.md) for a kill, and a power loss now leaves a marked gap. monitoring.md has both metrics, but the example still has no such alerts |
-| A resending load balancer doubles writes, and a lower `memory_mib` can prevent a start | The first is L35. In the second, **the product was wrong** (run): `cluster restart` stopped a node that then could not start. |
+| A resending load balancer doubles writes, and a lower `memory_mib` can prevent a start | The first is L35. In the second, **the product was wrong** (run): `cluster restart` stopped a node that then could not start. [Fixed](bugs/restart-accepts-lowered-memory.md): the node refuses that restart (run) |
 
 ## Contradictions in the operators' pages
 
