@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +53,21 @@ class OperationFenceTest {
     /** FoundShards has no effect once a node has a map, and RecoveryAuthorizationTest covers the signature of ResetShards. */
     private static final Set<String> RECOVERY_STEPS = Set.of("FoundShards", "ResetShards");
 
-    private static final Set<String> WITHOUT_TABLE = Set.of("DescribeTransaction", "CancelTransaction", "ScanAttempts");
+    /** A key that is limited to some tables may send them. */
+    private static final Set<String> WITHOUT_TABLE = Set.of(
+            "DescribeTransaction",
+            "CancelTransaction",
+            "ScanAttempts",
+            "DescribeEncryption",
+            "DescribeNode",
+            "ListTables",
+            "ListDeletedTables",
+            "DescribeCluster",
+            "DescribeReplicas",
+            "FenceTimestamps",
+            "CreateSnapshot",
+            "DescribeSnapshot",
+            "ReleaseSnapshot");
 
     enum NodeState {
         CURRENT,
@@ -69,6 +85,7 @@ class OperationFenceTest {
     private final Map<String, String> bodyByOperation = new HashMap<>();
 
     private Api api;
+    private String streamArn;
 
     @BeforeEach
     void createTableAndRequests() {
@@ -80,6 +97,7 @@ class OperationFenceTest {
                                         "{'StreamSpecification':{'StreamEnabled':true,'StreamViewType':'NEW_IMAGE'},"))
                 .at("/TableDescription/LatestStreamArn")
                 .asString();
+        streamArn = arn;
         scenario.scheduler.runFor(2 * SECOND);
         for (int index = 0; index < 12; index++) {
             admin.sendSuccessfulRequest("PutItem", "{'TableName':'orders','Item':{'k':{'S':'" + index + "'}}}");
@@ -164,13 +182,45 @@ class OperationFenceTest {
         AccessKey key = createKey("'Rights':['all'],'TableNames':['other']");
         enterState(state);
 
+        Set<String> itemOperations = Set.copyOf(bodyByOperation.keySet());
+        addTableRequests();
+
         assertThat(sendRequests(
                         key,
-                        bodyByOperation.keySet().stream()
+                        api.listOperationNames().stream()
                                 .filter(name -> !WITHOUT_TABLE.contains(name))
                                 .toList()))
-                .allSatisfy((operation, errorType) ->
-                        assertThat(errorType).as(operation).isEqualTo("AccessDeniedException"));
+                .allSatisfy((operation, errorType) -> assertThat(errorType)
+                        .as(operation)
+                        .isIn(
+                                // The read of the current map precedes the check of a table.
+                                state != NodeState.CURRENT && !itemOperations.contains(operation)
+                                        ? List.of("AccessDeniedException", "ServiceUnavailable")
+                                        : List.of("AccessDeniedException")));
+    }
+
+    /** A valid key could not send them together, since some delete the table. */
+    private void addTableRequests() {
+        Stream.of("DescribeTable", "DescribeTimeToLive", "DescribeContinuousBackups", "ListStreams", "DeleteTable")
+                .forEach(operation -> bodyByOperation.put(operation, "{'TableName':'orders'}"));
+        String tableId = "'" + new UUID(1, 1) + "'";
+        String arn = "'arn:aws:dynamodb:wold-1:000000000000:table/orders'";
+        bodyByOperation.put("CreateTable", SimulatedApi.formatDefinition("orders"));
+        """
+        UpdateTable {'TableName':'orders','DeletionProtectionEnabled':true}
+        UpdateTimeToLive {'TableName':'orders','TimeToLiveSpecification':{'Enabled':true,'AttributeName':'t'}}
+        UndeleteTable {'TableName':'orders','TableId':%1$s}
+        PurgeTable {'TableName':'orders','TableId':%1$s}
+        PublishTables {'Tables':[{'StagingTableName':'orders.restoring-0123456789abcdef','TableName':'orders'}]}
+        ListTagsOfResource {'ResourceArn':%2$s}
+        TagResource {'ResourceArn':%2$s,'Tags':[{'Key':'a','Value':'b'}]}
+        UntagResource {'ResourceArn':%2$s,'TagKeys':['a']}
+        ReadSnapshot {'Epoch':1,'TableName':'orders','Shard':0}
+        DescribeStream {'StreamArn':'%3$s'}
+        """.formatted(tableId, arn, streamArn)
+                .lines()
+                .map(line -> line.split(" ", 2))
+                .forEach(fields -> bodyByOperation.put(fields[0], fields[1]));
     }
 
     private AccessKey createKey(String members) {
