@@ -41,10 +41,36 @@ final class ClusterKeys implements AutoCloseable {
         String callNode(ClusterFile.Node node) throws IOException;
     }
 
+    private static final class MembersChangedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     ClusterKeys(ClusterFile file, PrintWriter log, Duration timeout) {
         this.client = new AdminClient(file);
         this.log = log;
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+    }
+
+    /** Starts {@code steps} again whenever a node has joined or was removed before their end. */
+    void runForAllMembers(Runnable steps) {
+        while (true) {
+            nodes = listMembers();
+            reportByName.clear();
+            try {
+                steps.run();
+                requireSameMembers();
+                return;
+            } catch (MembersChangedException _) {
+                log.println("The cluster's members have changed. Starting again.");
+                log.flush();
+            }
+        }
+    }
+
+    private void requireSameMembers() {
+        if (!listMembers().equals(nodes)) {
+            throw new MembersChangedException();
+        }
     }
 
     /** Returns the last report of each node, by its name. */
@@ -157,6 +183,10 @@ final class ClusterKeys implements AutoCloseable {
                 progressNanos = System.nanoTime();
                 log.printf("Waiting for %d nodes. %s%n", lines.size(), lines.getFirst())
                         .flush();
+            }
+            // While no node has finished, none may be able to list the members.
+            if (!lines.isEmpty() && lines.size() < nodes.size()) {
+                requireSameMembers();
             }
             return lines.isEmpty();
         });

@@ -48,9 +48,11 @@ public final class EncryptionCommand {
             description = "Make every node read its master keys again, and rewrite its files under a new data key.")
     void rotateKeys(@Mixin RotationOptions options) {
         try (ClusterKeys keys = options.connectToCluster(getCommandLine().getErr())) {
-            keys.reloadMasterKeys();
-            getCommandLine().getOut().println("Every node now uses the first of its master keys.");
-            keys.rotateDataKeys();
+            keys.runForAllMembers(() -> {
+                keys.reloadMasterKeys();
+                getCommandLine().getOut().println("Every node now uses the first of its master keys.");
+                keys.rotateDataKeys();
+            });
             var _ = printStatus(keys.copyReports(), List.of());
         }
     }

@@ -29,10 +29,14 @@ public final class PurgeCommand implements Runnable {
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
         Instant startTime = Instant.ofEpochSecond(Instant.now().getEpochSecond());
         try (ClusterKeys keys = options.connectToCluster(commandLine.getErr())) {
-            keys.waitForEarlierWrites();
-            // A retention that ends during the rotation can leave a copy in the new files.
-            List<String> retentions = listRetentions(keys.copyReports().values());
-            keys.rotateDataKeys();
+            List<String> retentions = new ArrayList<>();
+            keys.runForAllMembers(() -> {
+                keys.waitForEarlierWrites();
+                // A retention that ends during the rotation can leave a copy in the new files.
+                retentions.clear();
+                retentions.addAll(listRetentions(keys.copyReports().values()));
+                keys.rotateDataKeys();
+            });
             keys.copyReports().values().stream()
                     .flatMap(report -> report.keys().keyHolders().stream())
                     .distinct()

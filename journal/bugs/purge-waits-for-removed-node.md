@@ -1,0 +1,13 @@
+# purge kept waiting for a node that was removed
+
+**Found by** a model tester of the operator's tools (`purge_waits_for_removed_node`). 0.4.0 has it too.
+
+**Symptom.** `purge` waited for a dead node until its timeout, although the operator had removed that node meanwhile.
+
+**Cause.** It listed the members once, as did `encryption rotate`. So both also omitted a node that joined during the command.
+
+**Fix.** Both compare the members while they wait and at their end, and start again after a change.
+
+**Test.** `ClusterKeysTest.startsAgainAfterANodeWasReplaced` fails without the comparison.
+
+**Cost.** A change of the members repeats the rotation on every node.
