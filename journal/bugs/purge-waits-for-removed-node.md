@@ -6,8 +6,8 @@
 
 **Cause.** It listed the members once, as did `encryption rotate`. So both also omitted a node that joined during the command.
 
-**Fix.** Both compare the members while they wait and at their end, and start again after a change.
+**Fix.** Both compare the members while they wait and at their end, and start again after a change. So they do if a node's key version falls: the model tester for the core saw `purge` fail with `ValidationException` after a disk was emptied.
 
-**Test.** `ClusterKeysTest.startsAgainAfterANodeWasReplaced` fails without the comparison.
+**Test.** `ClusterKeysTest.startsAgainAfterANodeWasReplaced` fails without the comparison, and `startsAgainAfterANodeHasLostItsDisk` failed before.
 
 **Cost.** A change of the members repeats the rotation on every node.

@@ -51,7 +51,7 @@ final class ClusterKeys implements AutoCloseable {
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
-    /** Starts {@code steps} again whenever a node has joined or was removed before their end. */
+    /** Starts {@code steps} again whenever a node has joined, was removed or has lost its disk before their end. */
     void runForAllMembers(Runnable steps) {
         while (true) {
             nodes = listMembers();
@@ -61,7 +61,7 @@ final class ClusterKeys implements AutoCloseable {
                 requireSameMembers();
                 return;
             } catch (MembersChangedException _) {
-                log.println("The cluster's members have changed. Starting again.");
+                log.println("The cluster's members or their disks have changed. Starting again.");
                 log.flush();
             }
         }
@@ -142,7 +142,11 @@ final class ClusterKeys implements AutoCloseable {
                     .keys()
                     .nextKeyVersion();
             EncryptionReport report = fetchReport(node);
-            if (report.keys().nextKeyVersion() <= version) {
+            // Only an emptied disk lowers the version.
+            if (report.keys().nextKeyVersion() < version) {
+                throw new MembersChangedException();
+            }
+            if (report.keys().nextKeyVersion() == version) {
                 client.sendOperation(node, "RotateDataKey", Map.of("MinKeyVersion", version), Object.class);
             }
             if (report.keys().rewrittenVersion() < version) {

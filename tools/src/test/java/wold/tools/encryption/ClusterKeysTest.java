@@ -12,9 +12,13 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wold.node.admin.EncryptionReport.Replica;
 import wold.tools.cluster.ClusterFile;
@@ -23,33 +27,69 @@ class ClusterKeysTest {
     /** Node 2 is unavailable, and is replaced by node 3 after its first call. */
     @Test
     void startsAgainAfterANodeWasReplaced() throws IOException {
+        var isReplaced = new AtomicBoolean();
+
+        Set<String> names = runPurge(() -> List.of(1, isReplaced.get() ? 3 : 2), (nodeId, _) -> {
+            isReplaced.compareAndSet(false, nodeId == 2);
+            return nodeId == 2 ? null : formatReport(nodeId, 2, 2);
+        });
+
+        assertThat(names).containsExactly("n1", "n3");
+    }
+
+    /** The node has key version 4 in its first two reports, and then starts on an empty disk. */
+    @Test
+    void startsAgainAfterANodeHasLostItsDisk() throws IOException {
+        var reportCount = new AtomicInteger();
+        var rewrittenVersion = new AtomicInteger();
+
+        runPurge(() -> List.of(1), (nodeId, body) -> {
+            if (body.equals("{\"MinKeyVersion\":1}")) {
+                rewrittenVersion.set(1);
+            }
+            int version = reportCount.incrementAndGet() <= 2 ? 4 : rewrittenVersion.get();
+            return formatReport(nodeId, version + 1, version);
+        });
+
+        assertThat(rewrittenVersion).hasValue(1);
+    }
+
+    private static String formatReport(int nodeId, int nextVersion, int rewrittenVersion) {
+        return """
+                {'NodeId':%d,'QuarantinedStateCount':0,'Replicas':[],'Keys':{'NextKeyVersion':%d,'RewrittenVersion':%d,'KeyVersion':0,
+                'OldestKeyVersion':0,'PurgeWallMillis':0,'HasPlaintext':false,'OutdatedFileCount':0,'IsDiskFull':false}}""".formatted(nodeId, nextVersion, rewrittenVersion);
+    }
+
+    /** {@code answerNode} gets a node's id and a request's body, and returns null for status 503. Returns the purged nodes' names. */
+    private static Set<String> runPurge(
+            Supplier<List<Integer>> listNodeIds, BiFunction<Integer, String, String> answerNode) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
-        var isReplaced = new AtomicBoolean();
         server.createContext("/", exchange -> {
-            exchange.getRequestBody().readAllBytes();
+            String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             int nodeId = Integer.parseInt(exchange.getRequestURI().getPath().replace("/", ""));
-            String body = "{'NodeId':" + nodeId + ",'QuarantinedStateCount':0,'Replicas':[]}";
-            if (exchange.getRequestHeaders().getFirst("X-Amz-Target").endsWith("DescribeCluster")) {
-                body = IntStream.of(1, isReplaced.get() ? 3 : 2)
-                        .mapToObj(id -> "{'Id':%1$d,'Name':'n%1$d','Site':'a','Endpoint':'%2$s/%1$d/','State':'ACTIVE'}"
-                                .formatted(id, endpoint))
-                        .collect(Collectors.joining(
-                                ",", "{'MoveCount':0,'LeaderSites':[],'PreferredLeaderIds':[],'Nodes':[", "]}"));
-            }
-            isReplaced.compareAndSet(false, nodeId == 2);
-            exchange.sendResponseHeaders(nodeId == 2 ? 503 : 200, 0);
-            exchange.getResponseBody().write(body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+            String body = exchange.getRequestHeaders().getFirst("X-Amz-Target").endsWith("DescribeCluster")
+                    ? listNodeIds.get().stream()
+                            .map(id -> "{'Id':%1$d,'Name':'n%1$d','Site':'a','Endpoint':'%2$s/%1$d/','State':'ACTIVE'}"
+                                    .formatted(id, endpoint))
+                            .collect(Collectors.joining(",", "{'MoveCount':0,'LeaderSites':[],'Nodes':[", "]}"))
+                    : answerNode.apply(nodeId, request);
+            exchange.sendResponseHeaders(body == null ? 503 : 200, 0);
+            exchange.getResponseBody()
+                    .write(Objects.requireNonNullElse(body, "{}")
+                            .replace('\'', '"')
+                            .getBytes(StandardCharsets.UTF_8));
             exchange.close();
         });
         server.start();
         var node = new ClusterFile.Node(1, "n1", "a", endpoint + "/1/", null, null, false);
         var file = new ClusterFile("key", "secret", "region", null, null, List.of(node), List.of());
-
         try (var keys = new ClusterKeys(file, new PrintWriter(Writer.nullWriter()), Duration.ofSeconds(30))) {
-            keys.runForAllMembers(keys::waitForEarlierWrites);
-
-            assertThat(keys.copyReports()).containsOnlyKeys("n1", "n3");
+            keys.runForAllMembers(() -> {
+                keys.waitForEarlierWrites();
+                keys.rotateDataKeys();
+            });
+            return keys.copyReports().keySet();
         } finally {
             server.stop(0);
         }
