@@ -6,7 +6,7 @@
 
 **Cause.** The check covered the syntax, the TLS files and the master keys.
 
-**Fix.** It also covers the four directories, and compares the cluster's and the node's identity with the running one. It does not try a new listening address.
+**Fix.** It also covers the four directories, and compares the cluster's and the node's identity with the running one.
 
 **Test.** `UnsafeRestartTest.keepsANodeRunningWhoseDirectoryOrIdentityIsInvalid` failed before, for the two directories; the node then stayed down.
 

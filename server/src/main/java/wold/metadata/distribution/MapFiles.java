@@ -79,9 +79,16 @@ public final class MapFiles {
                 nextFileIndex = 1 - fileIndex;
             }
         }
+        checkSecrets(bootstrapMap, newest);
+        savedMap = newestEncoded == null ? ClusterMapCodec.encode(bootstrapMap) : newestEncoded;
+        return savedMap;
+    }
+
+    /** Throws {@link IllegalArgumentException} if a key of {@code bootstrapMap} has another secret in {@code storedMap}. */
+    public static void checkSecrets(ClusterMap bootstrapMap, ClusterMap storedMap) {
         for (AccessKey configured : bootstrapMap.accessKeys().values()) {
             if (!configured.secret().equals(AccessKey.UNKNOWN_SECRET)
-                    && !newest.accessKeys()
+                    && !storedMap.accessKeys()
                             .getOrDefault(configured.id(), configured)
                             .secret()
                             .equals(configured.secret())) {
@@ -90,8 +97,6 @@ public final class MapFiles {
                                 + ". Restore it, and replace the key with `wold key add` and `wold key revoke`");
             }
         }
-        savedMap = newestEncoded == null ? ClusterMapCodec.encode(bootstrapMap) : newestEncoded;
-        return savedMap;
     }
 
     /** Starts to store a map. It replaces one that still waits. */

@@ -158,7 +158,7 @@ final class NodeFactory {
                     .topology()
                     .hasCommonShard(config.identity().self().id(), peerId));
             return node;
-        } catch (IllegalStateException exception) {
+        } catch (IllegalStateException | IllegalArgumentException exception) {
             throw new StartupException(
                     "cannot open data_directory=" + config.dataDirectory() + ": " + exception.getMessage(), exception);
         } catch (IOException | StorageException exception) {

@@ -3,6 +3,9 @@ package wold.node.process;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -12,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import wold.crypto.MasterKey;
+import wold.metadata.distribution.MapFiles;
 import wold.node.Node;
+import wold.node.NodeIdentity;
 import wold.node.NodeStatus;
 import wold.node.StartupException;
 import wold.node.config.NodeConfig;
@@ -37,7 +42,10 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
     /** Throws {@link StartupException} if the next start would fail on the node's present files. */
     void checkFiles() {
         NodeConfig config = NodeConfig.readFile(runningConfig.file());
-        checkIdentity(config);
+        List<MasterKey> masterKeys = config.masterKeySource().readKeys();
+        checkIdentity(config, masterKeys);
+        checkAddress(config.clientListenAddress());
+        checkAddress(config.peerListenAddress());
         if (!config.dataDirectory().equals(runningConfig.dataDirectory())) {
             throw new StartupException("data_directory=" + config.dataDirectory()
                     + " differs from the directory in use, " + runningConfig.dataDirectory());
@@ -53,9 +61,7 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
         if (config.tls() != null) {
             TlsReloader.checkFiles(config.tls(), config.identity().self());
         }
-        List<String> keyIds = config.masterKeySource().readKeys().stream()
-                .map(MasterKey::getId)
-                .toList();
+        List<String> keyIds = masterKeys.stream().map(MasterKey::getId).toList();
         String usedKeyId = node.getKeyRotation().getStatus().masterKeyId();
         if (!usedKeyId.isEmpty() && !keyIds.contains(usedKeyId)) {
             throw new StartupException("the data is encrypted under the master key with id=" + usedKeyId
@@ -74,10 +80,23 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
         }
     }
 
-    private void checkIdentity(NodeConfig config) {
+    /** A port that this process listens on is free at the next start, so only its host is tried. */
+    private void checkAddress(InetSocketAddress address) {
+        boolean isOwnPort = address.getPort() == runningConfig.clientListenAddress().getPort()
+                || address.getPort() == runningConfig.peerListenAddress().getPort();
+        try (var socket = new ServerSocket()) {
+            socket.bind(isOwnPort ? new InetSocketAddress(address.getHostString(), 0) : address);
+        } catch (IOException exception) {
+            throw new StartupException("cannot listen on " + address + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    private void checkIdentity(NodeConfig config, List<MasterKey> masterKeys) {
+        NodeIdentity identity = Objects.requireNonNullElse(config.decryptIdentity(masterKeys), config.identity());
         try {
+            MapFiles.checkSecrets(identity.createBootstrapMap(), node.getMap());
             ClusterIdFile.checkClusterId(node.getDisk(), config.cluster().clusterId());
-        } catch (IllegalStateException exception) {
+        } catch (IllegalStateException | IllegalArgumentException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
         if (config.identity().createBootstrapMap().clusterId() != node.getMap().clusterId()

@@ -108,6 +108,7 @@ class UnsafeRestartTest {
             c0/node.toml | data_directory | "../a0/data"
             cluster.toml | cluster_id | "other"
             cluster.toml | shards | 77
+            cluster.toml | secret_access_key | "REDACTED"
             """)
     void keepsANodeRunningWhoseDirectoryOrIdentityIsInvalid(String fileName, String key, String value)
             throws IOException {
@@ -121,6 +122,20 @@ class UnsafeRestartTest {
             assertThatThrownBy(() -> requestRestart("c0")).hasMessageContainingAll("could not start again", key);
         } finally {
             Files.writeString(file, text);
+        }
+    }
+
+    @Test
+    void keepsANodeRunningThatCouldNotListen() throws IOException {
+        Path configFile = cluster.getConfigFile("c0");
+        String text = Files.readString(configFile);
+        // No interface has this address, which is reserved for documentation.
+        Files.writeString(configFile, "listen_host = \"203.0.113.1\"\nallow_plaintext = true\n" + text);
+        try {
+            assertThatThrownBy(() -> requestRestart("c0"))
+                    .hasMessageContainingAll("could not start again", "cannot listen on");
+        } finally {
+            Files.writeString(configFile, text);
         }
     }
 
