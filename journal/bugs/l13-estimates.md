@@ -32,6 +32,8 @@ it did not read it. With `ReturnConsumedCapacity` its program now does, by a fla
   `ItemExpiryTest.deletesExpiredItemsOfALargeTableWithinTwoPassIntervals` was an expected failure. So was `deletesExpiredItemsOfALargeTableOnABusyLoop` while the limit was 50%.
 - **Cost.** In one run on real processes with 600,000 items, an otherwise idle leader used 6% of a core without expiry, 8% at the low rate and 14% while it found expired items.
   Neither the row rate nor the effect on a loaded cluster was measured.
-- **Open.** A loop above 80%, or a table with very few expired items, keeps the lag that the manual states: `deletesExpiredItemsOfALargeTableOnANearlySaturatedLoop` is expected to fail. A faster scan would take
+- **Second partial fix.** A real loop was 75 to 85% busy at a load that it carried without delay, because it batches. It now also scans fast while it lags by at most 4 ms, the limit of other bulk work.
+  `deletesExpiredItemsOfALargeTableOnAVeryBusyLoopWithoutDelay` failed before. In one run at 32,000 purchases/s, a leader read about 4,000 rows/s while it was overloaded, and then 23,000 at 83% busy, with 99.9% on time.
+- **Open.** A loop that lags more, or a table with very few expired items, keeps the lag that the manual states: `deletesExpiredItemsOfALargeTableOnANearlySaturatedLoop` is expected to fail. A faster scan would take
   the capacity of transactions. An index by expiry time would end the lag, at a second row for each write and a backfill. It was not built.
   Nor was an earliest expiry time for each range of rows in the leader's memory, which would let a pass skip most ranges. Every write would have to update it, and each new leader would need a whole pass first, so the lag would remain.

@@ -13,7 +13,7 @@ import wold.time.Clock;
  */
 public final class BackgroundQueue {
     /** A tenth of the delay at which writes are refused. */
-    static final long MAX_DELAY_NANOS = AdmissionLevel.TARGET_DELAY_NANOS / 10;
+    public static final long MAX_DELAY_NANOS = AdmissionLevel.TARGET_DELAY_NANOS / 10;
 
     static final long MIN_BYTES_PER_SECOND = 2 << 20;
     /** The log of about 300 purchases. A loop with fewer writes is delayed by the bulk work alone. */

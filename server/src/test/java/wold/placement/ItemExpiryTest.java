@@ -144,6 +144,13 @@ class ItemExpiryTest {
         assertLargeTableExpiresWithinTwoPassIntervals();
     }
 
+    /** The modelled lag is 2.8 ms. */
+    @Test
+    void deletesExpiredItemsOfALargeTableOnAVeryBusyLoopWithoutDelay() {
+        cluster.cpuPerReplica = 0.85 / 2 / cluster.countReplicas(1);
+        assertLargeTableExpiresWithinTwoPassIntervals();
+    }
+
     private void assertLargeTableExpiresWithinTwoPassIntervals() {
         for (int index = 0; index < 120_000; index++) {
             putItem("item" + index, index % 1000 == 0 ? START_SECONDS : START_SECONDS + 3_600);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.ControlMessage.LoopHealth;
+import wold.load.BackgroundQueue;
 import wold.metadata.Health;
 import wold.metadata.distribution.ControlContext;
 import wold.raft.ReplicaStatus;
@@ -87,9 +88,10 @@ public final class HealthMonitor {
         tickNanos = nowNanos;
     }
 
-    /** Returns whether this loop has capacity for background work. */
+    /** Returns whether this loop has capacity for background work. A loop that batches is over 80% busy well below its capacity. */
     public boolean isLightlyLoaded() {
-        return saturatedNanos == 0 && sentHealth.busyPercent() < MAX_LIGHT_LOAD_PERCENT;
+        return saturatedNanos == 0
+                && (sentHealth.busyPercent() < MAX_LIGHT_LOAD_PERCENT || lagNanos <= BackgroundQueue.MAX_DELAY_NANOS);
     }
 
     public void handleReport(LoopHealth report) {
