@@ -6,7 +6,9 @@
 
 **Cause.** A start refuses a log that its smaller heap cannot replay, and `RestartCheck` lacked that rule.
 
-**Fix.** If the replay limit falls, the node refuses the restart unless its log fits after 22 s more at its recent growth, which is the longest stop.
+**Fix.** If the replay limit falls, the node refuses the restart unless its log fits after 22 s more at its recent growth, which is the longest stop, or at the size at which a checkpoint would end.
+
+**Failed attempt.** Without that second bound, the script's control, which lowers the memory to 3,000 MiB, was refused too.
 
 **Test.** `RestartCheckTest`, and `DiskFaultTest` for the two measurements. Only the script covers the call between them.
 

@@ -88,7 +88,8 @@ public final class MapFiles {
     public static void checkSecrets(ClusterMap bootstrapMap, ClusterMap storedMap) {
         for (AccessKey configured : bootstrapMap.accessKeys().values()) {
             if (!configured.secret().equals(AccessKey.UNKNOWN_SECRET)
-                    && !storedMap.accessKeys()
+                    && !storedMap
+                            .accessKeys()
                             .getOrDefault(configured.id(), configured)
                             .secret()
                             .equals(configured.secret())) {

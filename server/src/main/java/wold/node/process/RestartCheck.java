@@ -71,7 +71,7 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
 
     /** A start with a smaller heap refuses a log that it cannot replay. The log grows until the process exits. */
     static void checkReplayLimit(Resources running, Resources next, ReplaySize replaySize) {
-        long logBytes = replaySize.estimateBytesAfter(MAX_STOP_SECONDS);
+        long logBytes = replaySize.estimateMaxBytes(MAX_STOP_SECONDS);
         if (next.getMaxReplayBytes() < running.getMaxReplayBytes() && logBytes > next.getMaxReplayBytes()) {
             throw new StartupException(
                     ("memory_mib=%d can replay maxReplayBytes=%d, but the log may have logBytes=%d at the stop. "
@@ -82,7 +82,8 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
 
     /** A port that this process listens on is free at the next start, so only its host is tried. */
     private void checkAddress(InetSocketAddress address) {
-        boolean isOwnPort = address.getPort() == runningConfig.clientListenAddress().getPort()
+        boolean isOwnPort = address.getPort()
+                        == runningConfig.clientListenAddress().getPort()
                 || address.getPort() == runningConfig.peerListenAddress().getPort();
         try (var socket = new ServerSocket()) {
             socket.bind(isOwnPort ? new InetSocketAddress(address.getHostString(), 0) : address);

@@ -103,6 +103,7 @@ public final class Checkpointer {
 
     private LogPosition replayStart;
     private LogPosition previousReplayStart;
+    private long peakReplayBytes = Long.MAX_VALUE;
 
     private long lastCheckpointNanos;
     private long checkpointCount;
@@ -130,8 +131,10 @@ public final class Checkpointer {
         long writtenBytes = disk.log().getProgress().writtenBytes();
         long recoveredBytes = checkpointCount == 0 ? disk.recoveredLog().totalBytes() : 0;
         double seconds = Math.max(1, (context.clock().getNanos() - previousReplayStart.nanos()) / 1e9);
-        return new ReplaySize(recoveredBytes + writtenBytes - replayStart.byteCount(), (long)
-                ((writtenBytes - previousReplayStart.byteCount()) / seconds));
+        return new ReplaySize(
+                recoveredBytes + writtenBytes - replayStart.byteCount(),
+                (long) ((writtenBytes - previousReplayStart.byteCount()) / seconds),
+                peakReplayBytes);
     }
 
     public Pressure getPressure() {
@@ -284,6 +287,9 @@ public final class Checkpointer {
             checkpointCount++;
             previousReplayStart = replayStart;
             replayStart = checkpointStart;
+            // A replay spans the bytes that are logged during two checkpoints.
+            peakReplayBytes = context.settings().checkpointLogBytes()
+                    + 2 * (disk.log().getProgress().writtenBytes() - checkpointStart.byteCount());
             checkpointRowCount += currentWriter.getRowCount();
             disk.log().setPaused(false);
             loops.forEach(Loop::requestRelease);

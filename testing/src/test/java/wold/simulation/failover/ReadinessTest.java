@@ -79,7 +79,7 @@ class ReadinessTest {
     @Test
     void nodeIsNotReadyWhileADiskOperationBlocks() {
         NodeStatus status = collectStatus(startCluster(false));
-        var storage = new StorageStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 6 * SECOND, 0, 0, new ReplaySize(0, 0));
+        var storage = new StorageStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 6 * SECOND, 0, 0, new ReplaySize(0, 0, 0));
 
         assertThat(new NodeStatus(
                                 status.self(), status.map(), status.replicas(), status.peers(), status.loops(), storage)
