@@ -45,6 +45,9 @@ The first guess was that entries bypassed the pacing of checkpoints. They did, a
 `BackfillPace` lowers the minimum rate to 4,096 rows/s for each loop and starts slowly, which cut an idle backfill of 2.1 million items from 315,000 to 184,000 items/s.
 The difference between the first and the second index suggests that the JVM discards the compiled commit path. The warm-up is the next thing to measure, on a quiet machine.
 
+With 0.5.0 and one two-core node per site, a first index left 99.996% on time at 17,500 purchases/s, and 94.5% at 25,000/s, in one run each. In the second, the leader's compilers took a whole core from the moment of the change, and it committed a third
+of the rate for 2 s. The refusals ended after 15 s, and the backfill's next 35 s caused none. `BackfillUnderLoadTest` models the compilation as an expected failure.
+
 ## Failures that the simulator found
 
 | seed | cause |

@@ -26,6 +26,18 @@ Three alternating runs of the first command in [checks-of-0.4.0.md](checks-of-0.
 
 With eight, the loops of all sites stalled for over 100 ms, and site b's CPU suggests that it took over leaders. On shared cores such a move adds work and no capacity.
 
+## A smaller run of 0.5.0
+
+Five server cores, three loops, 3 GiB, 830,000 members and 58,000/s are five twelfths of that setup; 140,000/s itself was not run again. The host had more runnable threads than cores. Every audit passed.
+
+| in this order | % within 1 s | refusals; timeouts; status 5xx | CPU µs per purchase |
+| --- | --- | --- | --- |
+| 0.5.0 | 94.6 | 87,187; 24,732; 193 | 72 |
+| b4b46fe8 | 99.999 | None | 57 |
+| 0.5.0 | 99.984 | 2,304; 0; 0 | 65 |
+
+So refusals without a fault still occur at that share of the cores. Three runs on such a host cannot show whether 0.5.0 costs more. The first run's second site used 40% more CPU than its third, so it presumably took over leaders.
+
 ## Profile
 
 One profile of 6121e0aa on 12 cores of a busy host, in µs per offered transaction. Only 82% were on time.

@@ -88,8 +88,10 @@ The first version of the stripe threads built a stripe's pipeline on the loop. T
 
 - **1% loss misses its target of 99% at higher rates.** In one run each of `scripts/benchmark-events`, 88.5% were on time with one node per site at 25,000/s (p50 137 ms),
   and 98.4% with four at 50,000/s. Those runs predate the changes above, and were not repeated. At 16,000 and 38,000/s, [single runs](../docs/operators/failover.md) had 99.996 and 99.987%.
+  With 0.5.0, one run of 12 s each had 100% at 17,500/s and 99.998% at 25,000/s, so the miss no longer shows.
 - **A site with 20% loss is cut off too late.** At 8,000/s, 5.3 s of traffic were late, against a target of 0.4 s. The probes need about 4 s to collect their evidence.
-  The data links would have it sooner, but their own congestion can look the same.
+  The data links would have it sooner, but their own congestion can look the same. They now report a collapse, in `ModelLink` after 500 ms, while a silent peer is suspected after 300.
+  `StripeSenderTest.busyLinkReportsACollapseAsSoonAsASilentPeerIsSuspected` is expected to fail.
 - **Parity needs bandwidth.** A cap of 60 Mbit/s for a load of 57 left 99.995% on time, against 100% for f33c1e6. Directly after 1% loss, an earlier build had 77% under that cap.
 - **Snapshots use one connection,** so that they take no bandwidth from commits. Under loss they are as slow as before.
 - **Links that carry only probes** see too few packets to detect 1% loss, and their nodes suspect each other briefly a few times a minute.

@@ -106,6 +106,11 @@ A leader site with 20% loss cost 2.8 s at 12,000/s. It was suspected after 0.6 t
 
 Those runs, with `wold` at 16,000/s and `stock` at 12,000/s, had 99.989 and 99.913% on time behind syncs of 300 ms, and 99.985 and 99.914% behind 100 ms. Two later runs beside partition readers had no error.
 
+## Checkpoints on a slow disk
+
+In one run of 0.5.0 with 3 GiB, each delay of the leader's syncs lasted 12 s. At 17,500/s, 99.997% were on time with 100 and with 300 ms. At 25,000/s, 99.95% were with 100 ms, and 89.4% with 300 ms.
+A checkpoint syncs its 16 files in sequence, and took about 6 s. The write buffer filled meanwhile, and the leader refused writes for 3 s. `SlowLeaderTest.refusesNothingDuringCheckpointsWithSlowSyncs` is expected to fail. No fix was tried.
+
 ## One eligibility again
 
 [leader-changes.md](leader-changes.md#runs-on-an-idle-machine) has the runs. Each of these rules followed one timeline, and none was measured alone.
