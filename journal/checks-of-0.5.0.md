@@ -85,6 +85,7 @@ No tester has tried f2ca3d4e and 025cc463.
 - A deposed leader's prediction of index entries may [count toward a transaction's 4 MB](bugs/rejected-write-declines-transaction.md).
 - A mixed cluster once needed 80 s to become ready after a site lost its disks, on overloaded cores.
 - A randomized check once saw capacity charged for a failed index.
+- On a full disk, the archiver exits before its next base, and only a complete base deletes the expired periods. Deleting them at a start was rejected, since a forgotten `--retention` would then destroy periods at once.
 
 ## Leads that did not reproduce
 

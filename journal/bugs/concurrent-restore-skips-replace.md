@@ -9,7 +9,7 @@
 
 **Cause.** The record of a publication did not say to which state table it belonged.
 
-**Fix.** Its value is that table's id, and a run accepts only the id from its own listing, or the constant that 0.4.0 wrote. A run also completes no publication of which a state table is newer than that listing. It fails without a change, and its repetition completes the restore.
+**Fix.** Its value has that table's id, and a run accepts only the id from its own listing, or the constant that 0.4.0 wrote. A run also completes no publication of which a state table is newer than that listing. It fails without a change, and its repetition completes the restore.
 
 **Test.** `RestoreInterruptionTest.completesNoRestoreWhoseStateWasCreatedSinceItsStart` and `ignoresADelayedPublicationRecordOfAnEarlierRestore` failed before.
 The tester's script asserts that the slow run succeeds. Its copy repeats that run after a failure, and then makes the same check.

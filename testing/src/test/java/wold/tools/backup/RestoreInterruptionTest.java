@@ -160,6 +160,23 @@ class RestoreInterruptionTest extends BackupTestBase {
         assertThat(listTables().contains(name)).isEqualTo(isPublished);
     }
 
+    @Test
+    void failsToResumeAfterARecoveryThatFollowedThePublication() throws IOException {
+        Path export = writeExport("resumed", createItems(1));
+        runThroughProxy(export, KEYS, (operation, _) -> InterceptingProxy.refuseIf(operation.equals("PutItem")))
+                .requireFailure();
+        var inventory = (ObjectNode) client.callCluster("DescribeReplicas", Map.of());
+        ((ObjectNode) inventory.requiredAt("/Replicas/0")).put("Term", Generations.getFirstTerm(1));
+        var response = new AdminClient.Response(200, OperatorApi.MAPPER.writeValueAsBytes(inventory));
+
+        Run run = runThroughProxy(
+                export,
+                KEYS,
+                (operation, _) -> Optional.of(response).filter(_ -> operation.equals("DescribeReplicas")));
+
+        assertThat(run.requireFailure()).contains("the published tables resumed may be incomplete");
+    }
+
     private String findStagingName(String targetName) {
         return listTables().stream()
                 .filter(name -> RestoreTables.isStagingNameOf(name, targetName))

@@ -106,17 +106,19 @@ final class Restore {
             output.printf("Restored no table.%n").flush();
             return;
         }
-        if (isPublished(targets)) {
+        Optional<Long> publicationGeneration = findPublicationGeneration(targets);
+        if (publicationGeneration.isPresent()) {
             for (Target target : targets) {
                 if (target.state().wasCreatedSince(initialTables)) {
                     throw target.state().createConcurrentRunError();
                 }
             }
-            finishRestore(targets, "An earlier run has published the tables. ");
+            finishRestore(targets, publicationGeneration.get(), "An earlier run has published the tables. ");
             return;
         }
-        List<Target> publishedTargets =
-                targets.stream().filter(target -> isPublished(List.of(target))).toList();
+        List<Target> publishedTargets = targets.stream()
+                .filter(target -> findPublicationGeneration(List.of(target)).isPresent())
+                .toList();
         if (!publishedTargets.isEmpty()) {
             deleteStates(targets);
             throw RestoreCompletion.createUnreportedError(listNames(publishedTargets));
@@ -182,14 +184,8 @@ final class Restore {
         long generation = verifyItemCounts(targets, throttle);
         targets.forEach(this::reportOmittedIndexes);
         targets.forEach(this::reportOmittedIdempotency);
-        publishTables(targets);
-        if (cluster.fetchHighestGeneration() > generation) {
-            deleteStates(targets);
-            throw new CommandException(
-                    "`cluster recover` reset shards after the count of the items, so the published tables %s may be incomplete; delete them and repeat the command"
-                            .formatted(formatNames(targets)));
-        }
-        finishRestore(targets, "Loaded " + rate + ". ");
+        publishTables(targets, generation);
+        finishRestore(targets, generation, "Loaded " + rate + ". ");
     }
 
     private void reportOmittedIdempotency(Target target) {
@@ -254,14 +250,15 @@ final class Restore {
         return export.isInHistoryOf(cluster) ? export.epoch() : 0;
     }
 
-    private void publishTables(List<Target> targets) {
+    private void publishTables(List<Target> targets, long generation) {
         Function<Target, String> getCreationTime =
                 target -> target.state().getStagingTable().creationTime();
         String publicationId = computePublicationId(targets, getCreationTime);
         for (Target target : targets) {
             // It shows the publication after another target has been deleted or replaced.
-            target.state().recordPublication(computePublicationId(List.of(target), getCreationTime), ownTables);
-            target.state().recordPublication(publicationId, ownTables);
+            target.state()
+                    .recordPublication(computePublicationId(List.of(target), getCreationTime), ownTables, generation);
+            target.state().recordPublication(publicationId, ownTables, generation);
         }
         // All targets come from one backup or export.
         int epoch = fetchVerifiedEpoch(targets.getFirst().export());
@@ -291,10 +288,12 @@ final class Restore {
         }
     }
 
-    /** Returns whether an earlier run published all targets, and was interrupted before it had deleted their states. */
-    private boolean isPublished(List<Target> targets) {
+    /** Returns the generation of its count if an earlier run published all targets, and was interrupted before it had deleted their states. */
+    private Optional<Long> findPublicationGeneration(List<Target> targets) {
         String publicationId = fetchPublicationId(targets);
-        return targets.stream().anyMatch(target -> target.state().hasPublication(publicationId, ownTables));
+        return targets.stream()
+                .flatMap(target -> target.state().findPublicationGeneration(publicationId, ownTables).stream())
+                .findFirst();
     }
 
     private static String fetchPublicationId(List<Target> targets) {
@@ -319,7 +318,14 @@ final class Restore {
                 .toString();
     }
 
-    private void finishRestore(List<Target> targets, String prefix) {
+    /** {@code generation} is the cluster's during the count of the items. */
+    private void finishRestore(List<Target> targets, long generation, String prefix) {
+        if (cluster.fetchHighestGeneration() > generation) {
+            deleteStates(targets);
+            throw new CommandException(
+                    "`cluster recover` reset shards after the count of the items, so the published tables %s may be incomplete; delete them and repeat the command"
+                            .formatted(formatNames(targets)));
+        }
         RestoreCompletion.completeRestore(
                 cluster,
                 ownTables,

@@ -161,18 +161,26 @@ final class RestoreState {
         stateTable.insertValue(getFileKey(fileIndex), "loaded");
     }
 
-    /** Ignores an entry that was written for another state table than that of {@code ownTables}. */
-    boolean hasPublication(String publicationId, InitialTables ownTables) {
+    /**
+     * Returns the generation that {@link #recordPublication} has stored, or the highest possible one for an entry of release 0.4.0.
+     * Ignores an entry that was written for another state table than that of {@code ownTables}.
+     */
+    Optional<Long> findPublicationGeneration(String publicationId, InitialTables ownTables) {
+        String prefix = ownTables.getTableId(stateTable.name()) + " ";
         return stateTable
                 .getValue(PUBLICATION_KEY_PREFIX + publicationId)
-                .filter(value ->
-                        value.equals(ownTables.getTableId(stateTable.name())) || value.equals(LEGACY_PUBLICATION_VALUE))
-                .isPresent();
+                .map(value -> value.equals(LEGACY_PUBLICATION_VALUE) ? prefix + Long.MAX_VALUE : value)
+                .filter(value -> value.startsWith(prefix))
+                .map(value -> Long.parseLong(value.substring(prefix.length())));
     }
 
-    /** The value is the table's id, because a delayed write can reach the state table of a later restore. */
-    void recordPublication(String publicationId, InitialTables ownTables) {
-        stateTable.insertValue(PUBLICATION_KEY_PREFIX + publicationId, ownTables.getTableId(stateTable.name()));
+    /**
+     * {@code generation} is the cluster's during the count of the items. The value also has the table's id, because a delayed write can
+     * reach the state table of a later restore.
+     */
+    void recordPublication(String publicationId, InitialTables ownTables, long generation) {
+        stateTable.insertValue(
+                PUBLICATION_KEY_PREFIX + publicationId, ownTables.getTableId(stateTable.name()) + " " + generation);
     }
 
     /** Returns whether another run has created the state table since the start of this one. */
