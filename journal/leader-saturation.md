@@ -35,8 +35,13 @@ Five server cores, three loops, 3 GiB, 830,000 members and 58,000/s are five twe
 | 0.5.0 | 94.6 | 87,187; 24,732; 193 | 72 |
 | b4b46fe8 | 99.999 | None | 57 |
 | 0.5.0 | 99.984 | 2,304; 0; 0 | 65 |
+| b4b46fe8 | 99.998 | None | 59 |
+| 0.5.0 | 81.0 | 437,208; 129; 0 | 100 |
+| 0.5.0 as of 42ea9a84 | 84.1 | 350,572; 2,575; 2,420 | 97 |
+| b4b46fe8 | 84.8 | 365,806; 1,905; 4,128 | 96 |
 
-So refusals without a fault still occur at that share of the cores. Three runs on such a host cannot show whether 0.5.0 costs more. The first run's second site used 40% more CPU than its third, so it presumably took over leaders.
+So refusals without a fault still occur, in four of four runs of 0.5.0 and one of three of 0.4.0. These runs cannot separate a higher cost of 0.5.0 from the host's load. In three runs of 0.5.0 whose progress was read,
+the overload began during the ramp, and goodput fell as low as 200/s for seconds. In the four worst runs the second site used far more CPU than the third, so it presumably took over leaders on the shared cores. **That was not diagnosed.**
 
 ## Profile
 
