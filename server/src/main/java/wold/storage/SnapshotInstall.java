@@ -143,14 +143,13 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
         return true;
     }
 
-    /** Assumes that the snapshot is as large as the rows that it replaces. */
+    /** Until a snapshot has lacked space, assumes that it is as large as {@code base.rowBytes}, which omits series rows. */
     private void selectMode() {
         long freeBytes = rows.context.environment().disk().getFreeBytes();
         hasSelectedMode = true;
-        if (base.isCheckpointed
-                && base.rowBytes > 0
-                && !store.hasDeltaStalled
-                && !hasSpace(freeBytes - base.rowBytes, base.rowBytes)) {
+        boolean lacksSpace = store.hasSnapshotLackedSpace
+                || (base.rowBytes > 0 && !hasSpace(freeBytes - base.rowBytes, base.rowBytes));
+        if (lacksSpace && base.isCheckpointed && !store.hasDeltaStalled) {
             delta = new SnapshotDelta(
                     rows.engine, EngineLayout.createPrefix(shard, base.storeVersion), writer, this::reserveDeltaBytes);
         }
@@ -171,6 +170,7 @@ final class SnapshotInstall implements ShardStore.SnapshotWriter {
     private void checkFreeSpace(long snapshotBytes) {
         long freeBytes = rows.context.environment().disk().getFreeBytes();
         if (!hasSpace(freeBytes, snapshotBytes)) {
+            store.hasSnapshotLackedSpace = true;
             throw new StorageException(
                     StorageException.Kind.FULL,
                     "a snapshot of shard=" + shard + " waits, because freeBytes=" + freeBytes

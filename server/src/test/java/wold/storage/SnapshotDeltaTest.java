@@ -146,6 +146,36 @@ class SnapshotDeltaTest {
         assertRows(readRows(0));
     }
 
+    /** A second copy of the rows of shard 3 fits, but the snapshot of shard 2 also has series rows, or new rows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesADeltaAfterAWholeSnapshotLackedSpace(boolean hasSeries) {
+        int storedRowCount = hasSeries ? 1 : 70;
+        for (int index = 0; index < (hasSeries ? 2 : 140); index++) {
+            byte[] value = createValue(random);
+            node.getStore(2).put(createKey(1, index), value);
+            if (index < storedRowCount) {
+                node.getStore(3).put(createKey(1, index), value);
+            }
+        }
+        for (int ordinal = 0; hasSeries && ordinal < 300; ordinal++) {
+            byte[] value = createValue(random);
+            node.getStore(2).appendSeriesRow(SeriesKeys.createKey(7, 5, ordinal), value, value.length);
+            node.getStore(3).appendSeriesRow(SeriesKeys.createKey(7, 5, ordinal), value, value.length);
+        }
+        limitFreeSpace(360_000);
+        var wholeTransfer = new SnapshotTransfer(node, 2, 3);
+        node.runSteps(3000);
+        assertThat(wholeTransfer.isInstalled).isFalse();
+        wholeTransfer.writer.abort();
+
+        var deltaTransfer = new SnapshotTransfer(node, 2, 3);
+        node.runSteps(3000);
+
+        assertThat(deltaTransfer.isInstalled).isTrue();
+        assertThat(readRows(3)).isEqualTo(readRows(2));
+    }
+
     @Test
     void appendsTheSeriesRowsThatEndAfterTheStoredOnes() {
         appendSeriesRows(0, 7, 2, 4, 6);
