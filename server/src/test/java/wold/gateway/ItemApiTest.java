@@ -315,6 +315,20 @@ class ItemApiTest {
         assertThat(fixture.call("BatchWriteItem", batch).getErrorType()).isEqualTo("ThrottlingException");
     }
 
+    /** boto3's batch writer resends only what it finds under its own key of RequestItems. */
+    @Test
+    void returnsUnprocessedWritesUnderTheArnOfTheRequest() {
+        String arn = fixture.call("DescribeTable", "{'TableName':'accounts'}")
+                .getJson()
+                .requiredAt("/Table/TableArn")
+                .asString();
+        String items = "{'%s':[{'DeleteRequest':{'Key':%s}}]}".formatted(arn, KEY);
+        fixture.database.scriptedResults.add(CONFLICT);
+
+        assertThat(fixture.call("BatchWriteItem", "{'RequestItems':" + items + "}").getJson())
+                .isEqualTo(parseJson("{'UnprocessedItems':" + items + "}"));
+    }
+
     @Test
     void returnsNoRefusedWriteAsUnprocessedIfAnotherRequestCanHaveItsInvocationId() {
         String delete = "{'DeleteRequest':{'Key':" + KEY + "}}";

@@ -2,9 +2,11 @@ package wold.gateway.api.item;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -48,6 +50,10 @@ public final class BatchWriteRequest implements Runnable {
     private final Call call;
     private final boolean hasInvocationId;
     private final List<CompiledWrite> entries = new ArrayList<>();
+
+    /** The response repeats each key of RequestItems, which can be an ARN. */
+    private final IdentityHashMap<CompiledWrite, String> requestedNameByEntry = new IdentityHashMap<>();
+
     private final Map<String, List<CompiledWrite>> unprocessedByTable = new LinkedHashMap<>();
     private ConsumedCapacity.Detail capacityDetail = ConsumedCapacity.Detail.NONE;
     private final ConsumedCapacity capacity;
@@ -149,7 +155,12 @@ public final class BatchWriteRequest implements Runnable {
                     : rejected.error();
         }
         WriteRights.authorizeProgram(call, write.getTableName(), write.getProgram());
+        requestedNameByEntry.put(write, tableName);
         return write;
+    }
+
+    private String getRequestedName(CompiledWrite entry) {
+        return Objects.requireNonNull(requestedNameByEntry.get(entry));
     }
 
     @Override
@@ -164,7 +175,7 @@ public final class BatchWriteRequest implements Runnable {
             CompiledWrite entry = entries.get(index);
             if (collections != null && entry instanceof ItemWrite write) {
                 collections.measureCollection(
-                        write.schema(), write.getTableName(), write.operation().key());
+                        write.schema(), getRequestedName(write), write.operation().key());
             }
             Result outcome = recordedOutcomes.get(index);
             if (outcome != null) {
@@ -230,7 +241,7 @@ public final class BatchWriteRequest implements Runnable {
             violation = cancelled;
         } else if (refused || result instanceof Result.Cancelled) {
             unprocessedByTable
-                    .computeIfAbsent(entry.getTableName(), _ -> new ArrayList<>())
+                    .computeIfAbsent(getRequestedName(entry), _ -> new ArrayList<>())
                     .add(entry);
             refusalCount += refused ? 1 : 0;
             if (result instanceof Result.Cancelled cancelled && cancelled.hasCode(Reason.Code.INVALID)) {
