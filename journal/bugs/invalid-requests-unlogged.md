@@ -6,7 +6,7 @@
 
 **Cause.** A table was recorded when it was resolved, and these errors precede that.
 
-**Fix.** After any error of a request's preparation, `NamedTables` finds its names without validating anything else.
+**Fix.** After any error of a request's preparation, `NamedTables` finds its names without validating anything else. The first version had no bound, so a tester of the fix ended a node with 1.3 million names; it now stops after 200 (`NamedTablesTest`).
 
 **Test.** `AccessLogTest.logsInvalidRequestsThatNameTheTable` failed before.
 
