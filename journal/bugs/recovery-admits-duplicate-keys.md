@@ -8,6 +8,8 @@
 
 **Fix.** From cluster version 5, the map marks a rebuilt unique index that was active. Until its backfill ends, gateways refuse writes that may take a key, with status 503 after a lookup in the ledger. That covers a second recovery and a later undeletion. Making the command wait was rejected: clients that keep retrying write as soon as the shards serve.
 
+A tester of the fix still stored duplicates, with writes that a gateway had compiled for the old index (`partial_recovery_admits_duplicates`). A shard that has dropped that index now gives a write that takes one of its keys no outcome, in every cluster version.
+
 **Test.** `UniqueIndexRecoveryTest` failed before.
 
 **Cost.** Such writes are refused for the duration of the backfill, also if they keep their item's key. Deletions and updates of other attributes continue.

@@ -325,7 +325,8 @@ class ItemApiTest {
         String items = "{'%s':[{'DeleteRequest':{'Key':%s}}]}".formatted(arn, KEY);
         fixture.database.scriptedResults.add(CONFLICT);
 
-        assertThat(fixture.call("BatchWriteItem", "{'RequestItems':" + items + "}").getJson())
+        assertThat(fixture.call("BatchWriteItem", "{'RequestItems':" + items + "}")
+                        .getJson())
                 .isEqualTo(parseJson("{'UnprocessedItems':" + items + "}"));
     }
 

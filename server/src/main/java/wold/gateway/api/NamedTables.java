@@ -37,7 +37,9 @@ final class NamedTables {
                 if (value == JsonToken.VALUE_STRING && NAME_MEMBERS.contains(member)) {
                     names.add(parser.getString());
                 } else if (value == JsonToken.START_OBJECT && member.equals("RequestItems")) {
-                    for (String name; names.size() < MAX_NAME_COUNT && (name = parser.nextName()) != null; parser.skipChildren()) {
+                    for (String name;
+                            names.size() < MAX_NAME_COUNT && (name = parser.nextName()) != null;
+                            parser.skipChildren()) {
                         names.add(name);
                         parser.nextToken();
                     }

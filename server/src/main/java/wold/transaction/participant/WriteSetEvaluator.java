@@ -290,6 +290,13 @@ public final class WriteSetEvaluator {
             return null;
         }
         EntryWrite write = EntryWrite.decode(operation.program());
+        if (KeyLayout.isUniqueEntry(key)
+                && leader.precedesRecovery(KeyLayout.getTableId(key))
+                && write.claim() == EntryWrite.Claim.NONE
+                && write.value() != null) {
+            // The key's owner is unknown, so the write gets no outcome until it is sent with the rebuilt index.
+            return new Effect(null, Reason.STALE_ENTRIES, null, hash);
+        }
         boolean isOwner = !isUnique || (!write.isClaimedTwice() && (stored == null || write.ownsEntry(stored)));
         if (!isOwner && write.value() != null) {
             return new Effect(

@@ -367,7 +367,12 @@ public final class ShardLeader extends LeaderLog {
 
     /** Returns false if the global index is dropped, and not only hidden. */
     public boolean hasEntries(int indexId) {
-        return indexId >= indexes.getMinIndexId() && !tables.isDropped(indexId);
+        return !precedesRecovery(indexId) && !tables.isDropped(indexId);
+    }
+
+    /** Returns whether a recovery has replaced the index by one with a new id. */
+    public boolean precedesRecovery(int indexId) {
+        return indexId < indexes.getMinIndexId();
     }
 
     public void dropTable(int tableId) {

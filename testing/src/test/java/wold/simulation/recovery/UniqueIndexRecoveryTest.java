@@ -7,11 +7,13 @@ import static wold.simulation.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
+import wold.simulation.SimulatedMachine;
 import wold.simulation.index.MemberTable;
 
 /** Two sites lose their disks, and the third has every commit. */
@@ -30,7 +32,9 @@ class UniqueIndexRecoveryTest {
         if (isUndeleted) {
             table.sendSuccessfulRequest("DeleteTable", "");
         }
-        recoverCluster();
+        scenario.scheduler.runFor(3 * SECOND);
+        eraseDisks(scenario.cluster.listMachines(machine -> machine.site != Scenario.SITE_C));
+        resetShards();
         if (isUndeleted) {
             scenario.scheduler.runFor(10 * SECOND);
             var _ = table.startRequest("UndeleteTable", "'TableId':'" + tableId + "'");
@@ -51,6 +55,30 @@ class UniqueIndexRecoveryTest {
         table.putMember("new", "new");
     }
 
+    /** The metadata group survives, so the reset shards serve before the map has the new index. */
+    @Test
+    void acceptsNoDuplicateThatIsInFlightDuringTheRecovery() {
+        table.createWithIndex(true);
+        table.putMembers(MEMBER_COUNT);
+        scenario.scheduler.runFor(3 * SECOND);
+        eraseDisks(List.of(Scenario.SITE_A, Scenario.SITE_B).stream()
+                .map(site -> scenario.cluster.listSite(site).getFirst())
+                .toList());
+        for (int index = 0; index < MEMBER_COUNT; index++) {
+            int memberIndex = index;
+            scenario.scheduler.scheduleTask(index * 20L * MILLISECOND, () -> {
+                var _ = startDuplicate(memberIndex);
+            });
+        }
+        scenario.scheduler.runFor(SECOND);
+
+        resetShards();
+        scenario.scheduler.runFor(10 * SECOND);
+
+        assertThat(table.awaitBackfill().get("IndexStatus").asString()).isEqualTo("ACTIVE");
+        assertThat(table.readItems("Scan", "'Limit':1000")).hasSize(MEMBER_COUNT);
+    }
+
     private static boolean isRefusedByTheRebuild(CompletableFuture<JsonNode> future) {
         JsonNode response = future.getNow(null);
         return response != null
@@ -69,15 +97,15 @@ class UniqueIndexRecoveryTest {
         };
     }
 
-    private void recoverCluster() {
-        scenario.scheduler.runFor(3 * SECOND);
-        scenario.cluster
-                .listMachines(machine -> machine.site != Scenario.SITE_C)
-                .forEach(machine -> {
-                    machine.killProcess(SECOND);
-                    machine.disk.eraseContents();
-                });
+    private void eraseDisks(List<SimulatedMachine> machines) {
+        for (SimulatedMachine machine : machines) {
+            machine.killProcess(SECOND);
+            machine.disk.eraseContents();
+        }
         scenario.scheduler.runFor(5 * SECOND);
+    }
+
+    private void resetShards() {
         var driver = new ResetDriver(scenario.cluster);
         driver.executePlan(driver.createPlan());
     }

@@ -175,7 +175,9 @@ public final class BatchWriteRequest implements Runnable {
             CompiledWrite entry = entries.get(index);
             if (collections != null && entry instanceof ItemWrite write) {
                 collections.measureCollection(
-                        write.schema(), getRequestedName(write), write.operation().key());
+                        write.schema(),
+                        getRequestedName(write),
+                        write.operation().key());
             }
             Result outcome = recordedOutcomes.get(index);
             if (outcome != null) {
