@@ -6,7 +6,7 @@
 
 **Cause.** The reader, the archiver and the archive's periods identified a stream by its whole ARN, which follows the configuration.
 
-**Fix.** All three ignore the account. A reader also accepts the id that 0.4.0 derived from the current ARN.
+**Fix.** The archive ignores the account, and a reader also accepts the id that the default account gives. Creating new positions with that id was undone: a tester found that 0.4.0 then refused them after a rollback. So a change between two other accounts still invalidates positions.
 
 **Test.** The two tests `...AfterTheClustersAccount...` of `TransactionReaderTest` and `ArchiveTest` failed before.
 

@@ -155,9 +155,10 @@ public final class TransactionReader implements AutoCloseable {
     public static TransactionReader resumeReader(
             StreamConnection connection, List<String> tables, StreamPosition position) throws InterruptedException {
         List<TableStream> streams = describeStreams(connection, tables);
-        // Release 0.4.0 included the account.
+        // The position can be from before the cluster's account_id was set.
+        Stream<String> defaultArns = streams.stream().map(stream -> stream.arn().replaceFirst(":[0-9]{12}:table/", ":000000000000:table/"));
         if (!computeStreamsId(streams).equals(position.streamsId())
-                && !hashArns(streams.stream().map(TableStream::arn)).equals(position.streamsId())) {
+                && !hashArns(defaultArns).equals(position.streamsId())) {
             throw new IllegalArgumentException("position " + position + " belongs to other streams than "
                     + streams.stream().map(TableStream::arn).toList());
         }
@@ -445,10 +446,8 @@ public final class TransactionReader implements AutoCloseable {
         return List.copyOf(streamByArn.values());
     }
 
-    /** The id does not change with the cluster's account_id. */
     private static UUID computeStreamsId(List<TableStream> streams) {
-        return hashArns(
-                streams.stream().map(stream -> stream.arn().replaceFirst(":[0-9]{12}:table/", ":000000000000:table/")));
+        return hashArns(streams.stream().map(TableStream::arn));
     }
 
     private static UUID hashArns(Stream<String> arns) {

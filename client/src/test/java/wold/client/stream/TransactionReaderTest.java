@@ -90,10 +90,12 @@ class TransactionReaderTest {
                 .hasMessageContaining("other streams");
     }
 
-    /** Release 0.4.0 derived the id from the ARN as it was. */
+    /** Release 0.4.0 derives the id from the whole ARN, and must accept a new position after a rollback. */
     @Test
     void resumesAfterTheClustersAccountWasSet() throws InterruptedException {
         String arn = "arn:aws:dynamodb:wold-1:123456789012:" + TABLES.get(0);
+        assertThat(readAll(TransactionReader.openReaderAfter(connection, List.of(arn), 0)).get(0).position().streamsId())
+                .isEqualTo(UUID.nameUUIDFromBytes(arn.getBytes(StandardCharsets.UTF_8)));
         for (String savedArn : List.of(arn.replace("123456789012", "000000000000"), arn)) {
             var position = StreamPosition.parseText(
                     UUID.nameUUIDFromBytes(savedArn.getBytes(StandardCharsets.UTF_8)) + "/10/1/10");
