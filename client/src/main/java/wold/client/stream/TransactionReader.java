@@ -156,7 +156,8 @@ public final class TransactionReader implements AutoCloseable {
             StreamConnection connection, List<String> tables, StreamPosition position) throws InterruptedException {
         List<TableStream> streams = describeStreams(connection, tables);
         // The position can be from before the cluster's account_id was set.
-        Stream<String> defaultArns = streams.stream().map(stream -> stream.arn().replaceFirst(":[0-9]{12}:table/", ":000000000000:table/"));
+        Stream<String> defaultArns =
+                streams.stream().map(stream -> stream.arn().replaceFirst(":[0-9]{12}:table/", ":000000000000:table/"));
         if (!computeStreamsId(streams).equals(position.streamsId())
                 && !hashArns(defaultArns).equals(position.streamsId())) {
             throw new IllegalArgumentException("position " + position + " belongs to other streams than "

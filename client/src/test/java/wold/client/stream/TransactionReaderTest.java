@@ -94,7 +94,10 @@ class TransactionReaderTest {
     @Test
     void resumesAfterTheClustersAccountWasSet() throws InterruptedException {
         String arn = "arn:aws:dynamodb:wold-1:123456789012:" + TABLES.get(0);
-        assertThat(readAll(TransactionReader.openReaderAfter(connection, List.of(arn), 0)).get(0).position().streamsId())
+        assertThat(readAll(TransactionReader.openReaderAfter(connection, List.of(arn), 0))
+                        .get(0)
+                        .position()
+                        .streamsId())
                 .isEqualTo(UUID.nameUUIDFromBytes(arn.getBytes(StandardCharsets.UTF_8)));
         for (String savedArn : List.of(arn.replace("123456789012", "000000000000"), arn)) {
             var position = StreamPosition.parseText(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wold.gateway.json.JsonReader;
 
 class NamedTablesTest {
     @ParameterizedTest
@@ -14,6 +15,8 @@ class NamedTablesTest {
     void boundsTheNamesOfAnInvalidRequest(String prefix, String member) {
         byte[] body = (prefix + member.repeat(10_000)).getBytes(UTF_8);
 
-        assertThat(NamedTables.findNames(body, body.length)).hasSize(200).containsOnly("accounts");
+        assertThat(NamedTables.findNames(new JsonReader(), body, body.length))
+                .hasSize(200)
+                .containsOnly("accounts");
     }
 }
