@@ -3,7 +3,7 @@
 **Open for crashes. Found by** the tester of [the rebuild](reboot-during-replacement.md), by reading, and reproduced on the simulated network.
 
 **Symptom.** While a is absent, a replica moves from c to e, as after `add-node` or `remove-node`. If b, c or e reboots during the exchange, that shard waits for a.
-With round trips of 80 ms, a crash of b or c does so during 0.3 to 1.0 s of the move. A crash of e does until it has pinned itself, which takes over 5 s if it had no contact with a before.
+With round trips of 80 ms, a crash of b or c does so during 0.3 to 1.0 s of the move. A crash of e does until it has pinned itself, which takes over 5 s if it [shared no shard with a](move-target-pins-late.md).
 
 **Cause.** The only quorum is {b, c}, then {b, c, e}, then {b, e}. The first pin must end before the second step can commit, and the last can start only after it.
 

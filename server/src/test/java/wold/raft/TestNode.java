@@ -34,6 +34,10 @@ public final class TestNode implements Outbox, PeerStatus, Clock {
     public long suspicionDelayMillis = 300;
     long taskDelayNanos;
     long falseSuspicionEndNanos;
+
+    /** Whether {@link #getIncarnation} also knows unreachable peers, as after an earlier contact. */
+    public boolean retainsIncarnations;
+
     int remainingFaultPointsBeforeCrash = -1;
 
     private final Map<Integer, Long> reachableNanosByPeer = new HashMap<>();
@@ -248,7 +252,7 @@ public final class TestNode implements Outbox, PeerStatus, Clock {
 
     @Override
     public long getIncarnation(int peerId) {
-        return isReachable(peerId) ? cluster.getNode(peerId).incarnation : 0;
+        return isReachable(peerId) || retainsIncarnations ? cluster.getNode(peerId).incarnation : 0;
     }
 
     @Override

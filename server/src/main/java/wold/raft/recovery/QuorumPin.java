@@ -396,10 +396,12 @@ public final class QuorumPin {
                         || !findMinimalQuorum(getTimeoutNanos(loop.settings)).isEmpty());
     }
 
-    /** This process has never reached the absent voters, so only a partner's pin shows how long they have been away. */
+    /** This loop did not monitor the absent voters before the outage, as after a start or a move, so only a partner's pin shows how long they have been away. */
     private boolean startedInPinnedOutage(List<Integer> nodeIds) {
         return group.getConfiguration().voters().stream()
-                        .allMatch(id -> nodeIds.contains(id) || loop.peerStatus.getIncarnation(id) == 0)
+                        .allMatch(id -> nodeIds.contains(id)
+                                || loop.peerStatus.getIncarnation(id) == 0
+                                || loop.getPeer(id).isAbsentSinceMonitoringStart())
                 && listPartners(nodeIds).stream().anyMatch(id -> {
                     Agreement agreement = agreementsByNodeId.get(id);
                     return getVouchedPin(id).equals(nodeIds) && agreement != null && !agreement.isStopping();

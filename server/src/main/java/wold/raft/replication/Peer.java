@@ -27,6 +27,7 @@ public final class Peer {
     private long changeNanos;
     private long incarnationNanos;
     private long useNanos;
+    private long monitoringStartNanos;
     private long quorumExpiryNanos;
     private long stampNanos;
     private long inFlightBytes;
@@ -40,6 +41,7 @@ public final class Peer {
         this.incarnation = loop.peerStatus.getIncarnation(nodeId);
         this.changeNanos = loop.nowNanos;
         this.incarnationNanos = loop.nowNanos;
+        this.monitoringStartNanos = loop.nowNanos;
     }
 
     /** A change of a peer's health. */
@@ -51,6 +53,9 @@ public final class Peer {
     }
 
     public void recordUse() {
+        if (!isInUse()) {
+            monitoringStartNanos = loop.nowNanos;
+        }
         useNanos = loop.nowNanos;
     }
 
@@ -124,6 +129,11 @@ public final class Peer {
 
     public boolean isAbsentFor(long minNanos) {
         return isSuspected && getStableNanos() >= minNanos;
+    }
+
+    /** Returns whether the absence may have begun before this loop monitored the peer. Its detection takes under an election timeout. */
+    public boolean isAbsentSinceMonitoringStart() {
+        return isSuspected && changeNanos - monitoringStartNanos < loop.settings.electionTimeoutNanos();
     }
 
     /** Returns the time since the peer was last suspected, cleared or restarted. */

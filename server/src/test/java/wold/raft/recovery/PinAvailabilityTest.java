@@ -27,6 +27,20 @@ class PinAvailabilityTest extends OutageFixture {
         assertCommit();
     }
 
+    /** Node 3 has not reached node 1 for over 30 s, and pins. Node 2 has lost that contact only 10 s before the crash. */
+    @Test
+    void commitsAfterAShortLinkFailureBesideAPinnedPartner() {
+        cluster.getNode(2).retainsIncarnations = true;
+        cluster.brokenLinks.add(List.of(1, 3));
+        cluster.runFor(2 * PIN_MILLIS);
+        cluster.brokenLinks.add(List.of(1, 2));
+        cluster.runFor(10_000);
+        assertThat(getGroup(3).storage.isPinned()).isTrue();
+        cluster.getNode(3).crash();
+        cluster.brokenLinks.clear();
+        assertCommit();
+    }
+
     @Test
     void pinsNothingInAShutdownBehindABrokenLink() {
         cluster.brokenLinks.add(List.of(1, 2));

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.raft.FakeStorage;
 import wold.raft.RaftMessage;
@@ -112,6 +113,39 @@ class RebootInReplacementTest extends OutageFixture {
         cluster.runUntil(2_000, () -> isJoint(2));
         rebootNode(3);
         cluster.runFor(2 * PIN_MILLIS);
+        assertCommit();
+    }
+
+    /** With {@code hadReplica}, node 6 has monitored node 1 for a replica that it lost before the outage. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsAfterTheTargetCrashesAfterAMoveInAnotherSite(boolean hadReplica) {
+        cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
+        cluster.getNode(6).retainsIncarnations = true;
+        if (hadReplica) {
+            for (int[] voters : List.of(OTHER_SITE_VOTERS, new int[] {1, 2, 3})) {
+                cluster.desiredVoters = voters;
+                cluster.runFor(20_000);
+            }
+        }
+        startMove(OTHER_SITE_VOTERS, PIN_MILLIS, 8_000);
+        rebootNode(6);
+        assertCommit();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Neither target has monitored node 1 for 30 s, and no remaining voter has a pin",
+            withExceptions = AssertionError.class)
+    void commitsAfterACrashAfterMovesInBothOtherSites() {
+        cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
+        startMove(new int[] {1, 5, 6}, PIN_MILLIS, 0);
+        cluster.runFor(12_000);
+        if (!getGroup(6).getConfiguration().voters().equals(List.of(1, 5, 6))) {
+            throw new IllegalStateException(
+                    "the moves have not ended: " + getGroup(6).getConfiguration());
+        }
+        rebootNode(6);
         assertCommit();
     }
 
