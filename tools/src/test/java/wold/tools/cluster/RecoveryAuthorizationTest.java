@@ -141,7 +141,8 @@ class RecoveryAuthorizationTest extends RecoveryClusterFixture {
         waitUntil(ClusterStatus::isSettled);
         swapDisks("original", null, "b0", "c0");
         waitForOutage("cannot prove that every commit survives");
-        operatorFile.write(cluster.getClusterFilePath());
+        // swapDisks has changed the pids by which the cluster is stopped.
+        operatorFile.withNodes(cluster.getClusterFile().nodes()).write(cluster.getClusterFilePath());
 
         try (var operator = new AdminClient(operatorFile)) {
             var recovery = new DisasterRecovery(new ClusterDirectory(directory), operator);
