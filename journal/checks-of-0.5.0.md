@@ -80,7 +80,6 @@ No tester has tried f2ca3d4e and 025cc463.
 ## Leads
 
 - In one recorded run of 131,000 requests across a finalization, one plain write conflicted although every other writer of its item had its outcome, and no fault was active. Nodes were being added, and tables deleted and undeleted.
-- `cluster recover` once exited with status 1 while a node that was removed during it no longer answered. Its repetition completed.
 - A `Prepare` that is delayed while its receiver loses and regains the shard may [cause a false conflict](bugs/l25-false-conflicts.md#no-conflict-without-proof).
 - A deposed leader's prediction of index entries may [count toward a transaction's 4 MB](bugs/rejected-write-declines-transaction.md).
 - A mixed cluster once needed 80 s to become ready after a site lost its disks, on overloaded cores.

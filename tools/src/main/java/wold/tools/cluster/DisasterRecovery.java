@@ -311,11 +311,21 @@ public final class DisasterRecovery {
 
     /** Returns once every shard serves, refuses the lost maps, and survives the loss of a site again. */
     public void finishRecovery() {
-        waitUntil(SERVING_TIMEOUT, "the cluster does not serve every shard", this::isEveryRangeServed);
+        waitUntil(
+                SERVING_TIMEOUT,
+                "the cluster does not serve every shard",
+                () -> callWithCurrentNodes(DisasterRecovery::isEveryRangeServed));
         // A node that is cut off may still have the lost map, with its tables and keys.
         client.callCluster("FenceShards", Map.of());
         waitUntil(SERVING_TIMEOUT, "the replicas have not caught up", this::hasOnlyCompleteVoters);
         directory.recordRecoveryEnd();
+    }
+
+    /** Reads the cluster file again, because a node that was added during the recovery can be a leader or a voter. */
+    private <T> T callWithCurrentNodes(Function<DisasterRecovery, T> call) {
+        try (var currentClient = new AdminClient(directory.readClusterFile())) {
+            return call.apply(new DisasterRecovery(directory, currentClient));
+        }
     }
 
     /** The child of a published split has a leader before it has its rows. */
@@ -335,7 +345,7 @@ public final class DisasterRecovery {
     private boolean hasOnlyCompleteVoters() {
         var incompleteIds = new TreeSet<Integer>();
         waitUntil(NODE_TIMEOUT, "the recovery is incomplete, because a node does not answer", () -> {
-            List<ReplicaInventory> inventories = fetchInventories();
+            List<ReplicaInventory> inventories = callWithCurrentNodes(DisasterRecovery::fetchInventories);
             incompleteIds.clear();
             incompleteIds.addAll(ReplicaInventory.findIncompleteVoterIds(inventories));
             return inventories.stream().map(ReplicaInventory::nodeId).toList().containsAll(incompleteIds);

@@ -52,6 +52,19 @@ class DisasterRecoveryTest extends RecoveryClusterFixture {
         assertThat(hasEnded).isFalse();
     }
 
+    @Test
+    void completesARecoveryDuringWhichANodeWasReplaced() throws IOException {
+        markRecoveryAsInterrupted();
+        var recovery = new DisasterRecovery(new ClusterDirectory(directory), client);
+        cluster.addNode("b");
+        cluster.removeNode("b0");
+        Files.deleteIfExists(cluster.getMarkerFile("b0"));
+
+        recovery.finishRecovery();
+
+        assertThat(new ClusterDirectory(directory).isRecoveryPending()).isFalse();
+    }
+
     /** The child has a leader, which does not show that it has its rows. */
     @Test
     void returnsOnlyOnceNoSplitIsPublished() throws Exception {
