@@ -88,6 +88,17 @@ class BackupValidityTest extends BackupTestBase {
     }
 
     @Test
+    void selectsATableByItsArn() {
+        createTable("named-by-arn");
+
+        runBackup(directory, "--table arn:aws:dynamodb:wold-1:000000000000:table/named-by-arn").requireSuccess();
+
+        assertThat(TableExport.readExports(directory, List.of()))
+                .map(export -> export.schema().name())
+                .containsExactly("named-by-arn");
+    }
+
+    @Test
     void omitsATableThatWasCreatedBetweenTwoWorkers() {
         createTable("before");
         String worker = "--name growing --workers 2 --worker-index ";

@@ -75,6 +75,7 @@ public final class Backup {
     /** Returns the description of the item count and rate. */
     private String writePart(Path partFile) {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        List<String> tableNames = options.tableNames.stream().map(this::resolveTableName).sorted().distinct().toList();
         ClusterReport placement = cluster.describeCluster();
         var throttle = new Throttle(Objects.requireNonNullElse(options.maxMibPerSecond, computeDefaultRate(placement)));
         boolean precedesSnapshot = options.workerCount == 1 || !SnapshotLease.hasCut(cluster, snapshotToken);
@@ -85,7 +86,7 @@ public final class Backup {
             int[] shards = selectShards(lease);
             Instant snapshotTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
             Map<Integer, BackupManifest.Table> tables = new LinkedHashMap<>();
-            for (int number : selectTables(lease.getTables())) {
+            for (int number : selectTables(lease.getTables(), tableNames)) {
                 TableSchema schema = Objects.requireNonNull(lease.getTables().get(number));
                 tables.put(number, new BackupManifest.Table(schema, Collections.synchronizedList(new ArrayList<>())));
                 tableNameByNumber.put(number, schema.name());
@@ -118,7 +119,7 @@ public final class Backup {
                                     startTime,
                                     snapshotTime,
                                     List.copyOf(tables.values())),
-                            options.tableNames.stream().sorted().distinct().toList(),
+                            tableNames,
                             precedesSnapshot,
                             lease.getCutDigest(),
                             cipher.getKeyId()),
@@ -146,20 +147,29 @@ public final class Backup {
         return (double) BackupCommand.DEFAULT_MIB_PER_SECOND_PER_NODE * nodeCount / options.workerCount;
     }
 
+    /** The cluster checks the account and the region of an ARN. */
+    private String resolveTableName(String nameOrArn) {
+        return nameOrArn.startsWith("arn:")
+                ? cluster.callOperation("DescribeTable", Map.of("TableName", nameOrArn))
+                        .requiredAt("/Table/TableName")
+                        .asString()
+                : nameOrArn;
+    }
+
     /** Returns the numbers of the tables to read, in name order. */
-    private List<Integer> selectTables(Map<Integer, TableSchema> tables) {
+    private List<Integer> selectTables(Map<Integer, TableSchema> tables, List<String> tableNames) {
         Map<String, Integer> numberByName = new TreeMap<>();
         tables.forEach((number, table) -> numberByName.put(table.name(), number));
         Function<String, Optional<TableSchema>> findTable =
                 tableName -> Optional.ofNullable(numberByName.get(tableName)).map(tables::get);
         List<Integer> numbers = new ArrayList<>();
         for (String tableName :
-                options.tableNames.isEmpty() ? numberByName.keySet() : new TreeSet<>(options.tableNames)) {
+                tableNames.isEmpty() ? numberByName.keySet() : tableNames) {
             Optional<TableSchema> table = findTable.apply(tableName);
             if (table.isPresent() && !RestoreTables.isInternal(table.get())) {
                 RestoreTables.requireComplete(tableName, findTable);
                 numbers.add(numberByName.get(tableName));
-            } else if (!options.tableNames.isEmpty()) {
+            } else if (!tableNames.isEmpty()) {
                 throw new CommandException("table " + tableName
                         + (table.isEmpty()
                                 ? " does not exist, or the access key does not cover it"
