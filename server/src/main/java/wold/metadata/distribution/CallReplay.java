@@ -49,6 +49,10 @@ final class CallReplay {
                     ? MapStatus.OK
                     : recorded.status();
         }
+        if (command instanceof MapCommand.AddAccessKey && current.status() == MapStatus.ALREADY_EXISTS) {
+            // The secret is returned only once. This error tells a client that chose the id to revoke the key.
+            return MapStatus.ALREADY_EXISTS;
+        }
         boolean isRecordedTable = table != null && (recorded == null || table.id() == recorded.tableId());
         // The gateway derives its response from the command and the current table, so both must still describe the
         // success.

@@ -213,7 +213,7 @@ class ChangeReplayTest {
 
         assertThat(sendAttemptForError("expiry", "UpdateTimeToLive", EXPIRY.formatted(true, "t")))
                 .isEqualTo(UNKNOWN);
-        assertThat(sendAttemptForError("key", "CreateAccessKey", KEY)).isEqualTo(UNKNOWN);
+        assertThat(sendAttemptForError("key", "CreateAccessKey", KEY)).isEqualTo("ResourceInUseException");
         sendCall("DeleteTable", TABLE);
         assertThat(sendAttemptForError("expiry", "UpdateTimeToLive", EXPIRY.formatted(true, "t")))
                 .isEqualTo(UNKNOWN);
