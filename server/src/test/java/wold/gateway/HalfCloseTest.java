@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,30 @@ class HalfCloseTest {
         socket.shutdownOutput();
 
         assertThat(readUntilClosed().split("HTTP/1.1 200", -1)).hasSize(101);
+    }
+
+    /** The other connection uses up the iteration's time for input, so that the end of the input precedes the write's turn. */
+    @Test
+    void answersAWriteWhoseDecodingWasDeferred() throws IOException {
+        try (var other = new Socket(server.address.getAddress(), server.address.getPort())) {
+            for (Socket connection : List.of(other, socket)) {
+                connection.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+                assertThat(connection.getInputStream().read()).isEqualTo('H');
+            }
+            server.runOnLoop(() -> {
+                server.fixture.database.holding = true;
+                try {
+                    other.getOutputStream().write("GET /slow HTTP/1.1\r\n\r\n".repeat(100).getBytes(UTF_8));
+                    Http1Requests.sendRequest(server, socket, "PutItem", PUT);
+                    socket.shutdownOutput();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+            server.releaseAnswers(1);
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("\r\n\r\n{}");
+        }
     }
 
     @Test
