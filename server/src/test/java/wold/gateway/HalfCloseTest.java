@@ -81,7 +81,8 @@ class HalfCloseTest {
             server.runOnLoop(() -> {
                 server.fixture.database.holding = true;
                 try {
-                    other.getOutputStream().write("GET /slow HTTP/1.1\r\n\r\n".repeat(100).getBytes(UTF_8));
+                    other.getOutputStream()
+                            .write("GET /slow HTTP/1.1\r\n\r\n".repeat(100).getBytes(UTF_8));
                     Http1Requests.sendRequest(server, socket, "PutItem", PUT);
                     socket.shutdownOutput();
                 } catch (IOException e) {
@@ -90,7 +91,8 @@ class HalfCloseTest {
             });
             server.releaseAnswers(1);
 
-            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("\r\n\r\n{}");
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .endsWith("\r\n\r\n{}");
         }
     }
 

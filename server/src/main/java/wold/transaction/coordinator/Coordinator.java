@@ -4,9 +4,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.load.Refusal;
@@ -37,6 +39,8 @@ import wold.transaction.support.TransactionSettings;
  * An attempt then passes {@link PrepareSender}, {@link AttemptDecider} and {@link AttemptFinisher}.
  */
 public final class Coordinator implements PlainAttempts.Starter {
+    private static final int FENCE_POLL_MILLIS = 10;
+
     private static final int FIRST_CHECK_MILLIS = 100;
     private static final int UNDECIDED_CHECK_MILLIS = 30;
     private static final int MAX_VOTE_TIMEOUT_MILLIS = 90_000;
@@ -127,6 +131,28 @@ public final class Coordinator implements PlainAttempts.Starter {
                 // The ledger has the outcome of this attempt or of a later one.
                 attempt.ownsToken = false;
             }
+        }
+    }
+
+    /** Confirms a fence once no attempt that precedes it can commit later, since a Prepare carries no map version. */
+    public void replyAfterRunningAttempts(ShardLeader leader, Caller caller) {
+        replyAfterDecisions(
+                leader,
+                caller,
+                IntStream.range(0, leader.attempts.getElementCount())
+                        .mapToObj(leader.attempts::getElement)
+                        .toList());
+    }
+
+    private void replyAfterDecisions(ShardLeader leader, Caller caller, List<Attempt> candidates) {
+        List<Attempt> undecided =
+                candidates.stream().filter(attempt -> attempt.outcome == null).toList();
+        if (!leader.isServing()) {
+            leader.requestRetry(caller, false);
+        } else if (undecided.isEmpty()) {
+            leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
+        } else if (timers.getNowMillis() < caller.deadlineMillis()) {
+            timers.scheduleTask(FENCE_POLL_MILLIS, () -> replyAfterDecisions(leader, caller, undecided));
         }
     }
 

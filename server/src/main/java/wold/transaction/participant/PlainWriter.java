@@ -279,10 +279,9 @@ public final class PlainWriter {
                 leader, tableId, () -> leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result()));
     }
 
-    public void handleFenceMap(ShardLeader leader, Caller caller, long minMapVersion) {
+    public void appendFence(ShardLeader leader, long minMapVersion) {
         leader.appendCommand(new Command.FenceMap(minMapVersion), true);
         leader.fenceMap(minMapVersion);
-        leader.replyAfterCommit(caller, Outcome.Final.COMMITTED.result());
     }
 
     /** The leader's term has ended, so its writes will not be seen to commit. */

@@ -59,6 +59,21 @@ class MapFenceTest {
     }
 
     @Test
+    void confirmsAFenceOnlyAfterTheAttemptsThatPrecedeIt() {
+        String key = scenario.createKey(Scenario.REMOTE_SHARD);
+        var write = scenario.createTransaction(key);
+        scenario.scheduler.scheduleTask(20 * MILLISECOND, scenario.delayPreparesAndAnswers(250 * MILLISECOND));
+        scenario.startWrite(SITE_A, write, _ -> {});
+        scenario.scheduler.runFor(20 * MILLISECOND);
+
+        assertThat(this.<MapStatus>callLoop(
+                        SITE_A, (loop, answer) -> loop.getCatalog().fenceShards(answer)))
+                .isEqualTo(MapStatus.OK);
+
+        scenario.assertApplied(key, write);
+    }
+
+    @Test
     void refusesChangesOfARevokedKey() {
         Requester requester = createRequester();
         this.<MapStatus>callLoop(SITE_A, (loop, answer) -> loop.getCatalog().revokeAccessKey(KEY.id(), answer));

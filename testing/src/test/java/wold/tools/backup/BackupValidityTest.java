@@ -91,7 +91,8 @@ class BackupValidityTest extends BackupTestBase {
     void selectsATableByItsArn() {
         createTable("named-by-arn");
 
-        runBackup(directory, "--table arn:aws:dynamodb:wold-1:000000000000:table/named-by-arn").requireSuccess();
+        runBackup(directory, "--table arn:aws:dynamodb:wold-1:000000000000:table/named-by-arn")
+                .requireSuccess();
 
         assertThat(TableExport.readExports(directory, List.of()))
                 .map(export -> export.schema().name())

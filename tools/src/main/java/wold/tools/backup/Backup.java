@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -75,7 +74,11 @@ public final class Backup {
     /** Returns the description of the item count and rate. */
     private String writePart(Path partFile) {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-        List<String> tableNames = options.tableNames.stream().map(this::resolveTableName).sorted().distinct().toList();
+        List<String> tableNames = options.tableNames.stream()
+                .map(this::resolveTableName)
+                .sorted()
+                .distinct()
+                .toList();
         ClusterReport placement = cluster.describeCluster();
         var throttle = new Throttle(Objects.requireNonNullElse(options.maxMibPerSecond, computeDefaultRate(placement)));
         boolean precedesSnapshot = options.workerCount == 1 || !SnapshotLease.hasCut(cluster, snapshotToken);
@@ -163,8 +166,7 @@ public final class Backup {
         Function<String, Optional<TableSchema>> findTable =
                 tableName -> Optional.ofNullable(numberByName.get(tableName)).map(tables::get);
         List<Integer> numbers = new ArrayList<>();
-        for (String tableName :
-                tableNames.isEmpty() ? numberByName.keySet() : tableNames) {
+        for (String tableName : tableNames.isEmpty() ? numberByName.keySet() : tableNames) {
             Optional<TableSchema> table = findTable.apply(tableName);
             if (table.isPresent() && !RestoreTables.isInternal(table.get())) {
                 RestoreTables.requireComplete(tableName, findTable);
