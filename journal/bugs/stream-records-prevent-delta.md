@@ -8,6 +8,6 @@
 
 **Fix.** Once a snapshot of a shard has lacked space, the next one is a delta, whatever the estimate. If that stalls too, the two kinds alternate.
 
-**Test.** `SnapshotDeltaTest.writesADeltaAfterAWholeSnapshotLackedSpace`, with stream records and with growth. Both cases failed without the fix.
+**Test.** `SnapshotDeltaTest.writesADeltaAfterAWholeSnapshotLackedSpace`, with stream records and with growth. Both cases failed without the fix. The tester's script now reads after 1 s.
 
 **Cost.** Such a follower catches up only after one whole snapshot has stalled, about 10 s later. No format has changed.

@@ -303,7 +303,7 @@ public record ResetPlan(
 
     private void addShard(
             int shard, List<Integer> voters, List<Replica> replicas, Set<Integer> unansweredIds, int generation) {
-        boolean hasLostDisks = hasWaitReason(replicas, WaitReason.LOST_DISKS);
+        boolean hasLostDisks = hasWaitReason(replicas, WaitReason.LOST_DISKS) || awaitsObsoleteVoter(voters, replicas);
         // The child of an abandoned split has no voters.
         if (voters.isEmpty() || (!hasLostDisks && replicas.stream().anyMatch(Replica::serving))) {
             return;
@@ -326,6 +326,15 @@ public record ResetPlan(
         if (replicas.stream().allMatch(replica -> replica.lastIndex() == 0)) {
             emptyShards.add(shard);
         }
+    }
+
+    /** An obsolete voter never reports its term, so a replica that needs it stays incomplete, even under a leader that keeps its role. */
+    private static boolean awaitsObsoleteVoter(List<Integer> voters, List<Replica> replicas) {
+        return hasWaitReason(replicas, WaitReason.TERM_OF_MEMBER)
+                && replicas.stream()
+                        .anyMatch(replica ->
+                                replica.waitReason() == WaitReason.OBSOLETE_DISK && voters.contains(replica.nodeId()))
+                && !hasCompleteMajority(voters, replicas);
     }
 
     private void addLoadingNodes(List<Replica> replicas) {

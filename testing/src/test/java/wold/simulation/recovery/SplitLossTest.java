@@ -1,6 +1,7 @@
 package wold.simulation.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
 import static wold.simulation.Scenario.SITE_C;
@@ -187,6 +188,86 @@ class SplitLossTest {
         assertThat(plan.emptyShards()).isEmpty();
         assertThat(expectedKeys).hasSizeGreaterThan(keys.size());
         fixture.assertServed(expectedKeys);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a former voter learns of its removal, and erases its replica before a recovery starts",
+            withExceptions = AssertionError.class)
+    void copiesTheRowsOfALostChildFromAFormerVoterOfItsParent() {
+        fixture.splitShard(PARENT);
+        SimulatedMachine donor = findHolder(CHILD, SITE_C);
+        SimulatedDisk.Image image = donor.disk.createImage();
+        fixture.addNodes(2);
+        int grandchild = fixture.splitShard(CHILD);
+        assertThat(fixture.listHolders(CHILD)).doesNotContain(donor);
+
+        ResetPlan plan = recoverLostChild(CHILD, grandchild, donor, image);
+
+        assertThat(plan.incompleteShards()).isEmpty();
+        fixture.assertServed(keys);
+    }
+
+    /** The donor's disk is from before an earlier recovery. */
+    @Test
+    void copiesTheRowsOfALostChildFromAnObsoleteReplicaOfItsParent() {
+        fixture.addNodes(1);
+        SimulatedMachine donor = findHolder(PARENT, SITE_C);
+        SimulatedDisk.Image image = donor.disk.createImage();
+        loseDisks(List.of(findHolder(PARENT, SITE_B), donor));
+        scenario.scheduler.runFor(20 * SECOND);
+        assertThat(fixture.recoverCluster().listShards()).contains(PARENT);
+        scenario.scheduler.runFor(20 * SECOND);
+        fixture.splitShard(PARENT);
+
+        ResetPlan plan = recoverLostChild(PARENT, CHILD, donor, image);
+
+        assertThat(plan.incompleteShards()).isEmpty();
+        fixture.assertServed(keys);
+    }
+
+    /** The donor's disk is from a time when it had the first batch of the child's rows, but not the range. */
+    @Test
+    void reportsAnIncompleteGrandchildWhoseDonorHasOnlyAPartialCopy() {
+        fixture.addNodes(2);
+        Runnable resumeFirstBatch = dropCalls(CHILD);
+        SplitDriver.startSplit(cluster.listLoops().getFirst(), PARENT);
+        scenario.scheduler.runFor(15 * SECOND);
+        List<Runnable> resumeActions = new ArrayList<>();
+        cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals("split.afterBatchAppended"), _ -> resumeActions.add(dropCalls(CHILD)));
+        resumeFirstBatch.run();
+        scenario.waitUntil("the child has a batch", () -> !resumeActions.isEmpty());
+        scenario.scheduler.runFor(SECOND);
+        SimulatedMachine donor = findHolder(CHILD, SITE_C);
+        SimulatedDisk.Image image = donor.disk.createImage();
+        resumeActions.forEach(Runnable::run);
+        SplitDriver.awaitSplits(cluster);
+        int grandchild = fixture.splitShard(CHILD);
+
+        ResetPlan plan = recoverLostChild(CHILD, grandchild, donor, image);
+
+        assertThat(plan.incompleteShards()).containsExactly(grandchild);
+        fixture.assertServed(keys);
+    }
+
+    /** Loses every disk of {@code child}, and all but one of {@code parent}, and gives {@code donor} its old {@code image}. */
+    private ResetPlan recoverLostChild(int parent, int child, SimulatedMachine donor, SimulatedDisk.Image image) {
+        SimulatedMachine survivor = findHolder(parent, donor.site == SITE_A ? SITE_B : SITE_A);
+        assertThat(fixture.listHolders(child)).doesNotContain(survivor);
+        List<SimulatedMachine> holders = new ArrayList<>(fixture.listHolders(child));
+        holders.addAll(fixture.listHolders(parent));
+        holders.add(donor);
+        loseDisks(cluster.listMachines(machine -> holders.contains(machine) && !machine.equals(survivor)));
+        donor.disk.restoreImage(image);
+        scenario.scheduler.runFor(20 * SECOND);
+
+        ResetPlan plan = fixture.recoverCluster();
+
+        assertThat(plan.rowCopies())
+                .extracting(RowCopy::child, copy -> copy.donor().nodeId())
+                .containsExactly(tuple(child, donor.getId()));
+        return plan;
     }
 
     /** The only survivor has restarted from a checkpoint that precedes the split. */
