@@ -62,12 +62,12 @@ public record TableSchema(
         return new TableSchema(name, keys, "", null, null, false, tableId, null, null, null);
     }
 
-    /** Returns nothing if the table is absent or not active. */
+    /** Returns nothing if the table is absent, or is being created or deleted. */
     static Optional<TableSchema> fetchSchema(ClusterClient cluster, String name) {
         Map<String, String> request = Map.of("TableName", name);
         return cluster.callUnlessError("DescribeTable", request, NOT_FOUND)
                 .map(response -> response.path("Table"))
-                .filter(table -> table.path("TableStatus").asString().equals("ACTIVE"))
+                .filter(table -> List.of("ACTIVE", "UPDATING").contains(table.path("TableStatus").asString()))
                 .flatMap(table -> cluster.callUnlessError("DescribeTimeToLive", request, NOT_FOUND)
                         .map(timeToLive -> parseSchema(table, timeToLive.at("/TimeToLiveDescription/AttributeName"))));
     }

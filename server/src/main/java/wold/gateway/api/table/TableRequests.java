@@ -370,7 +370,9 @@ public final class TableRequests {
         Optional<StreamDefinition> stream =
                 call.getContext().catalog().getStreams().findLatestStream(table.id());
         // Until every shard has opened the stream, a write can lack a record.
-        boolean isStreamChanging = stream.filter(StreamDefinition::isChanging).isPresent();
+        // The backup of release 0.4.0 omits a table that is not ACTIVE.
+        boolean isStreamChanging = call.getContext().catalog().isVersion5Active()
+                && stream.filter(StreamDefinition::isChanging).isPresent();
         call.respondWithObject(json -> {
             json.writeObjectPropertyStart(memberName)
                     .writeStringProperty("TableArn", tableArn)
