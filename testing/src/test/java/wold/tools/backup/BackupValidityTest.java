@@ -91,7 +91,9 @@ class BackupValidityTest extends BackupTestBase {
     void selectsATableByItsArn() {
         createTable("named-by-arn");
 
-        runBackup(directory, "--table arn:aws:dynamodb:wold-1:000000000000:table/named-by-arn")
+        String arn = client.callCluster("DescribeTable", Map.of("TableName", "named-by-arn")).requiredAt("/Table/TableArn").asString();
+
+        runBackup(directory, "--table " + arn)
                 .requireSuccess();
 
         assertThat(TableExport.readExports(directory, List.of()))
