@@ -53,12 +53,12 @@ final class ClusterKeys implements AutoCloseable {
 
     /** Starts {@code steps} again whenever a node has joined, was removed or has lost its disk before their end. */
     void runForAllMembers(Runnable steps) {
+        waitUntilEmpty(this::updateMembers);
         while (true) {
-            nodes = listMembers();
             reportByName.clear();
             try {
                 steps.run();
-                requireSameMembers();
+                waitUntilEmpty(this::checkMembers);
                 return;
             } catch (MembersChangedException _) {
                 log.println("The cluster's members or their disks have changed. Starting again.");
@@ -67,23 +67,36 @@ final class ClusterKeys implements AutoCloseable {
         }
     }
 
-    private void requireSameMembers() {
-        if (!listMembers().equals(nodes)) {
+    /** Returns a line for each node that did not answer, and one if the members cannot be confirmed. */
+    List<String> fetchReports() {
+        nodes = listMembers(fetchCachedMembers());
+        List<String> lines = new ArrayList<>(updateMembers());
+        lines.addAll(callEveryNode(this::requestReport));
+        return lines;
+    }
+
+    /** A node that is cut off lists outdated members. Returns a line if no node can read the current ones. */
+    private List<String> updateMembers() {
+        try {
+            nodes = listMembers(client.fetchCurrentPlacement().nodes());
+            return List.of();
+        } catch (CommandException exception) {
+            return List.of("The members are unconfirmed: " + exception.getMessage());
+        }
+    }
+
+    private List<String> checkMembers() {
+        List<ClusterFile.Node> previousNodes = nodes;
+        List<String> lines = updateMembers();
+        if (!nodes.equals(previousNodes)) {
             throw new MembersChangedException();
         }
+        return lines;
     }
 
     /** Returns the last report of each node, by its name. */
     SortedMap<String, EncryptionReport> copyReports() {
         return new TreeMap<>(reportByName);
-    }
-
-    /** Returns a line for each node that did not answer. */
-    List<String> fetchReports() {
-        return callEveryNode(node -> {
-            fetchReport(node);
-            return "";
-        });
     }
 
     void reloadMasterKeys() {
@@ -101,7 +114,7 @@ final class ClusterKeys implements AutoCloseable {
 
     /** Returns once every replica has applied every write that was confirmed before the call. */
     void waitForEarlierWrites() {
-        waitUntilEmpty(this::fetchReports);
+        waitForEveryNode(this::requestReport);
         Map<Integer, Long> lastIndexByShard = new HashMap<>();
         reportByName.values().stream()
                 .flatMap(report -> report.replicas().stream())
@@ -128,7 +141,7 @@ final class ClusterKeys implements AutoCloseable {
 
     /** Returns the names of the removed nodes that the cluster map still lists. */
     List<String> listRemovedNames() {
-        return fetchMembers().stream()
+        return client.fetchCurrentPlacement().nodes().stream()
                 .filter(member -> member.state() == NodeEntry.State.REMOVED)
                 .map(ClusterReport.Node::name)
                 .toList();
@@ -165,6 +178,11 @@ final class ClusterKeys implements AutoCloseable {
         client.close();
     }
 
+    private String requestReport(ClusterFile.Node node) throws IOException {
+        fetchReport(node);
+        return "";
+    }
+
     private EncryptionReport fetchReport(ClusterFile.Node node) throws IOException {
         EncryptionReport report = client.sendOperation(node, "DescribeEncryption", Map.of(), EncryptionReport.class);
         if (report.nodeId() != node.id()) {
@@ -176,7 +194,13 @@ final class ClusterKeys implements AutoCloseable {
     }
 
     private void waitForEveryNode(NodeCall call) {
-        waitUntilEmpty(() -> callEveryNode(call));
+        waitUntilEmpty(() -> {
+            List<String> lines = callEveryNode(call);
+            if (!lines.isEmpty()) {
+                var _ = checkMembers();
+            }
+            return lines;
+        });
     }
 
     private void waitUntilEmpty(Supplier<List<String>> poll) {
@@ -188,10 +212,6 @@ final class ClusterKeys implements AutoCloseable {
                 log.printf("Waiting for %d nodes. %s%n", lines.size(), lines.getFirst())
                         .flush();
             }
-            // While no node has finished, none may be able to list the members.
-            if (!lines.isEmpty() && lines.size() < nodes.size()) {
-                requireSameMembers();
-            }
             return lines.isEmpty();
         });
         if (!isDone) {
@@ -201,9 +221,6 @@ final class ClusterKeys implements AutoCloseable {
     }
 
     private List<String> callEveryNode(NodeCall call) {
-        if (nodes.isEmpty()) {
-            nodes = listMembers();
-        }
         return nodes.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALLS, node -> {
                     try {
@@ -219,14 +236,14 @@ final class ClusterKeys implements AutoCloseable {
                 .toList();
     }
 
-    private List<ClusterReport.Node> fetchMembers() {
+    private List<ClusterReport.Node> fetchCachedMembers() {
         return OperatorApi.MAPPER
                 .treeToValue(client.callCluster("DescribeCluster", Map.of()), ClusterReport.class)
                 .nodes();
     }
 
-    private List<ClusterFile.Node> listMembers() {
-        return fetchMembers().stream()
+    private List<ClusterFile.Node> listMembers(List<ClusterReport.Node> members) {
+        return members.stream()
                 .filter(member -> member.state() != NodeEntry.State.REMOVED)
                 .map(member -> client.getClusterFile().nodes().stream()
                         .filter(node -> node.id() == member.id())

@@ -65,11 +65,13 @@ class ClusterKeysTest {
             Supplier<List<Integer>> listNodeIds, BiFunction<Integer, String, String> answerNode) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+        // As at a node that is cut off, only a consistent read shows a change.
+        List<Integer> cachedNodeIds = listNodeIds.get();
         server.createContext("/", exchange -> {
             String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             int nodeId = Integer.parseInt(exchange.getRequestURI().getPath().replace("/", ""));
             String body = exchange.getRequestHeaders().getFirst("X-Amz-Target").endsWith("DescribeCluster")
-                    ? listNodeIds.get().stream()
+                    ? (request.contains("ConsistentRead") ? listNodeIds.get() : cachedNodeIds).stream()
                             .map(id -> "{'Id':%1$d,'Name':'n%1$d','Site':'a','Endpoint':'%2$s/%1$d/','State':'ACTIVE'}"
                                     .formatted(id, endpoint))
                             .collect(Collectors.joining(",", "{'MoveCount':0,'LeaderSites':[],'Nodes':[", "]}"))
