@@ -79,6 +79,9 @@ No tester has tried f2ca3d4e and 025cc463.
 
 ## Leads
 
+- `transaction cancel` ignores a deleted idempotency table, so its key might apply after an undeletion. `transaction describe` fails if a table is deleted while it lists them.
+- An expired pipelined item that is checked continuously may never be deleted.
+- With five replicas and two absent, a second crash 15 s after a rebuild target's start once stopped 3 of 19 shards, on overloaded cores.
 - In one recorded run of 131,000 requests across a finalization, one plain write conflicted although every other writer of its item had its outcome, and no fault was active. Nodes were being added, and tables deleted and undeleted.
 - A `Prepare` that is delayed while its receiver loses and regains the shard may [cause a false conflict](bugs/l25-false-conflicts.md#no-conflict-without-proof).
 - A deposed leader's prediction of index entries may [count toward a transaction's 4 MB](bugs/rejected-write-declines-transaction.md).

@@ -101,6 +101,10 @@ public final class Gateway {
         return getStatistics().inFlightCount() + server.countRespondingConnections();
     }
 
+    public int countUnfinishedLogLines() {
+        return accessLog.countUnfinishedLines();
+    }
+
     /** Returns whether requests wait for the next {@link #flush} to be decoded. */
     public boolean hasDeferredInput() {
         return server.hasDeferredInput();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,18 @@ class AccessLogTest {
         assertThat(readLines())
                 .hasSize(6)
                 .allMatch(line -> line.get("tables").toString().contains("accounts"));
+    }
+
+    @Test
+    void countsTheLinesForWhichAStopWaits() throws IOException {
+        sendRequest("GetItem", GET_ACCOUNT);
+        var unfinishedCounts = new CopyOnWriteArrayList<Integer>();
+
+        server.runOnLoop(() -> unfinishedCounts.add(server.gateway.countUnfinishedLogLines()));
+        assertThat(readLines()).hasSize(1);
+        server.runOnLoop(() -> unfinishedCounts.add(server.gateway.countUnfinishedLogLines()));
+
+        assertThat(unfinishedCounts).containsExactly(1, 0);
     }
 
     @Test

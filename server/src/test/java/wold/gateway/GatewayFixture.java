@@ -133,7 +133,10 @@ public final class GatewayFixture implements Clock {
                 extensions,
                 settings,
                 new HttpMemory(httpBytes, 1),
-                (lines, _) -> accessLog.append(new String(lines, UTF_8)),
+                (lines, callback) -> {
+                    accessLog.append(new String(lines, UTF_8));
+                    callback.completeWrite(true);
+                },
                 new PendingLineCounter(PendingLineCounter.markComplete(MemorySegment.ofArray(new long[2]))));
     }
 

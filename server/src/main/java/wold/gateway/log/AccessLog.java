@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -52,6 +53,7 @@ public final class AccessLog {
     private final AtomicLong droppedTotal = new AtomicLong();
     private final AtomicLong unreportedDropCount = new AtomicLong();
     private final AtomicBoolean hasUnreportedGap = new AtomicBoolean();
+    private final AtomicInteger submittedLineCount = new AtomicInteger();
     private int batchLineCount;
     private long batchStartNanos;
     private long secondStartNanos;
@@ -148,6 +150,11 @@ public final class AccessLog {
         }
     }
 
+    /** Returns the number of lines that the sink has neither stored nor refused. */
+    public int countUnfinishedLines() {
+        return batchLineCount + submittedLineCount.get();
+    }
+
     public long getDroppedTotal() {
         return droppedTotal.get();
     }
@@ -169,6 +176,7 @@ public final class AccessLog {
     private void flushBatch(long reportedDropCount, boolean reportsGap) {
         json.flush();
         int lineCount = batchLineCount;
+        submittedLineCount.addAndGet(lineCount);
         sink.writeLines(batch.toByteArray(), isStored -> {
             if (isStored) {
                 pendingLines.addLines(-lineCount - reportedDropCount);
@@ -180,6 +188,7 @@ public final class AccessLog {
                 unreportedDropCount.addAndGet(reportedDropCount);
                 hasUnreportedGap.compareAndSet(false, reportsGap);
             }
+            submittedLineCount.addAndGet(-lineCount);
         });
         batch.reset();
         batchLineCount = 0;

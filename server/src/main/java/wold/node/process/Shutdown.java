@@ -111,7 +111,7 @@ final class Shutdown {
 
         @Override
         public Future<Integer> countUnfinishedWork() {
-            return sumOverLoops(loop -> loop.gateway.countUnfinishedWork());
+            return sumOverLoops(loop -> loop.gateway.countUnfinishedWork() + loop.gateway.countUnfinishedLogLines());
         }
 
         @Override

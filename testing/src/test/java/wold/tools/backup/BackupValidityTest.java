@@ -91,10 +91,11 @@ class BackupValidityTest extends BackupTestBase {
     void selectsATableByItsArn() {
         createTable("named-by-arn");
 
-        String arn = client.callCluster("DescribeTable", Map.of("TableName", "named-by-arn")).requiredAt("/Table/TableArn").asString();
+        String arn = client.callCluster("DescribeTable", Map.of("TableName", "named-by-arn"))
+                .requiredAt("/Table/TableArn")
+                .asString();
 
-        runBackup(directory, "--table " + arn)
-                .requireSuccess();
+        runBackup(directory, "--table " + arn).requireSuccess();
 
         assertThat(TableExport.readExports(directory, List.of()))
                 .map(export -> export.schema().name())

@@ -67,7 +67,8 @@ public record TableSchema(
         Map<String, String> request = Map.of("TableName", name);
         return cluster.callUnlessError("DescribeTable", request, NOT_FOUND)
                 .map(response -> response.path("Table"))
-                .filter(table -> List.of("ACTIVE", "UPDATING").contains(table.path("TableStatus").asString()))
+                .filter(table -> List.of("ACTIVE", "UPDATING")
+                        .contains(table.path("TableStatus").asString()))
                 .flatMap(table -> cluster.callUnlessError("DescribeTimeToLive", request, NOT_FOUND)
                         .map(timeToLive -> parseSchema(table, timeToLive.at("/TimeToLiveDescription/AttributeName"))));
     }

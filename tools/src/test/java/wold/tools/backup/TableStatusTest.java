@@ -29,10 +29,14 @@ class TableStatusTest {
                     }
                 });
         server.start();
-        var node = new ClusterFile.Node(1, "a0", "a", "http://127.0.0.1:" + server.getAddress().getPort(), null, null, false);
+        var node = new ClusterFile.Node(
+                1, "a0", "a", "http://127.0.0.1:" + server.getAddress().getPort(), null, null, false);
 
-        try (var client = new AdminClient(new ClusterFile("key", "secret", "region", null, null, List.of(node), List.of()))) {
-            assertThat(TableSchema.fetchSchema(new ClusterClient(client), "accounts").isPresent()).isEqualTo(isPresent);
+        try (var client =
+                new AdminClient(new ClusterFile("key", "secret", "region", null, null, List.of(node), List.of()))) {
+            assertThat(TableSchema.fetchSchema(new ClusterClient(client), "accounts")
+                            .isPresent())
+                    .isEqualTo(isPresent);
         } finally {
             server.stop(0);
         }

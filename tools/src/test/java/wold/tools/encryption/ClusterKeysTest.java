@@ -71,10 +71,12 @@ class ClusterKeysTest {
             String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             int nodeId = Integer.parseInt(exchange.getRequestURI().getPath().replace("/", ""));
             String body = exchange.getRequestHeaders().getFirst("X-Amz-Target").endsWith("DescribeCluster")
-                    ? (request.contains("ConsistentRead") ? listNodeIds.get() : cachedNodeIds).stream()
-                            .map(id -> "{'Id':%1$d,'Name':'n%1$d','Site':'a','Endpoint':'%2$s/%1$d/','State':'ACTIVE'}"
-                                    .formatted(id, endpoint))
-                            .collect(Collectors.joining(",", "{'MoveCount':0,'LeaderSites':[],'Nodes':[", "]}"))
+                    ? (request.contains("ConsistentRead") ? listNodeIds.get() : cachedNodeIds)
+                            .stream()
+                                    .map(id ->
+                                            "{'Id':%1$d,'Name':'n%1$d','Site':'a','Endpoint':'%2$s/%1$d/','State':'ACTIVE'}"
+                                                    .formatted(id, endpoint))
+                                    .collect(Collectors.joining(",", "{'MoveCount':0,'LeaderSites':[],'Nodes':[", "]}"))
                     : answerNode.apply(nodeId, request);
             exchange.sendResponseHeaders(body == null ? 503 : 200, 0);
             exchange.getResponseBody()
