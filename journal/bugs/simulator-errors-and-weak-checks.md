@@ -36,7 +36,7 @@ Raising the small limits was rejected, because slow transfers have found bugs.
 
 **The rule now.** Scripted scenarios have the plain 60 s. A seed may exceed them only if both of these hold; the coverage count `quiescence.replayedWithProductionLimits` shows how many did:
 
-- `CatchUpTimer` counts at most 60 s. It excludes one round trip and 80 ms for each full window of a first transfer. For that seed it counts 0.1 s.
+- `CatchUpTimer` counts at most 60 s. It excludes one round trip and 80 ms for each full window of a first transfer; concurrent transfers to different nodes share it. For that seed it counts 0.1 s.
 - A replay with production's transfer limits meets the plain 60 s, so the allowance excuses no other work.
 
 **A failed attempt.** The timer first excluded a round trip for each chunk, and for each growth of a log, whatever the window. That excused a slow sender, like [the one](../catch-up.md#the-rate-depended-on-the-tick-interval) that the plain rule had found.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wold.runtime.PeerStatus;
 
 class FailureDetectorTest {
@@ -116,6 +118,18 @@ class FailureDetectorTest {
         assertThat(pair.first.transport.getPeerStatus().getWallReadings())
                 .map(PeerStatus.WallReading::offsetMillis)
                 .containsExactly(0L);
+    }
+
+    /** The receiver's own clock changes a reading by at most the probe's delay, which is 20 ms on this link. */
+    @ParameterizedTest
+    @CsvSource({"1000,980", "-1000,-1020"})
+    void readsTheWallClockOfThePeer(long peerOffsetMillis, long minOffsetMillis) {
+        pair.second.wallOffsetMillis = peerOffsetMillis;
+        pair.advanceMillis(3_000, this::assertNeitherSuspects);
+
+        assertThat(pair.first.transport.getPeerStatus().getWallReadings())
+                .singleElement()
+                .satisfies(reading -> assertThat(reading.offsetMillis()).isBetween(minOffsetMillis, peerOffsetMillis));
     }
 
     @Test

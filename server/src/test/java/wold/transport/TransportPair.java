@@ -11,6 +11,7 @@ import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.ManualClock;
 import wold.runtime.Network;
+import wold.time.Clock;
 
 /** Two transports, with two and three loops, joined by a link of 20 ms each way on a manual clock. */
 final class TransportPair {
@@ -25,7 +26,7 @@ final class TransportPair {
     final Endpoint first = new Endpoint(1, 2, 1);
     Endpoint second = new Endpoint(2, 3, 2);
 
-    final class Endpoint implements Network {
+    final class Endpoint implements Network, Clock {
         final int nodeId;
         final Transport transport;
         final List<Delivery> deliveries = new ArrayList<>();
@@ -36,6 +37,7 @@ final class TransportPair {
         boolean outboundLost;
         int dataFrameCount;
         int probeFrameCount;
+        long wallOffsetMillis;
 
         Endpoint(int nodeId, int loopCount, long seed) {
             this.nodeId = nodeId;
@@ -43,7 +45,7 @@ final class TransportPair {
             List<LoopContext> contexts = new ArrayList<>();
             for (int i = 0; i < loopCount; i++) {
                 contexts.add(new LoopContext(
-                        nodeId, i, loopCount, clock, new SplittableRandom(seed), tasks::add, FaultInjector.NONE));
+                        nodeId, i, loopCount, this, new SplittableRandom(seed), tasks::add, FaultInjector.NONE));
             }
             transport = new Transport(contexts, this, TransportSettings.DEFAULT);
             for (int i = 0; i < loopCount; i++) {
@@ -53,6 +55,16 @@ final class TransportPair {
                         .setHandler((senderId, address, type, body) -> deliveries.add(
                                 new Delivery(loopIndex, senderId, address, type, body.readRaw(body.getRemaining()))));
             }
+        }
+
+        @Override
+        public long getNanos() {
+            return clock.getNanos();
+        }
+
+        @Override
+        public long getWallMillis() {
+            return clock.getWallMillis() + wallOffsetMillis;
         }
 
         void sendMessage(int receiverId, int address, byte[] body) {

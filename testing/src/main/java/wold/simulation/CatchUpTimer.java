@@ -36,6 +36,7 @@ final class CatchUpTimer {
     private long allowanceNanos;
     private long allowanceEndNanos;
     private long burstStartNanos;
+    private int burstReceiverId;
     private long burstAllowanceNanos;
 
     CatchUpTimer(Scheduler scheduler, SimulationSettings settings) {
@@ -60,8 +61,10 @@ final class CatchUpTimer {
         var id = new ReplicaId(receiverId, shard);
         if (chunk.sequence() > maxSequenceByReplica.getOrDefault(id, -1)) {
             maxSequenceByReplica.put(id, chunk.sequence());
-            addAllowance(Math.max(
-                    roundTripNanos / limits.snapshotWindowChunks(), getTransferNanos(chunk.rows().length, limits)));
+            addAllowance(
+                    receiverId,
+                    getTransferNanos(chunk.rows().length, limits),
+                    roundTripNanos / limits.snapshotWindowChunks());
         }
     }
 
@@ -78,7 +81,7 @@ final class CatchUpTimer {
         if (body.hasRemaining()
                 && previousIndex < startIndexByShard.getOrDefault(shard, 0L)
                 && sentAppends.add(new AppendId(new ReplicaId(receiverId, shard), previousIndex))) {
-            addAllowance(getTransferNanos(body.getRemaining(), limits));
+            addAllowance(receiverId, getTransferNanos(body.getRemaining(), limits), 0);
         }
     }
 
@@ -86,10 +89,16 @@ final class CatchUpTimer {
         return roundTripNanos * byteCount / limits.catchUpWindowBytes();
     }
 
-    /** A faster transfer accumulates at most one round trip, or the allowance of the messages that it sends at one instant. */
-    private void addAllowance(long durationNanos) {
+    /**
+     * A faster transfer accumulates at most one round trip, or the {@code transferNanos} of the bytes that one receiver is sent at one
+     * instant. Windows of different receivers, and the chunk windows of different snapshots, are in flight concurrently.
+     */
+    private void addAllowance(int receiverId, long transferNanos, long minNanos) {
         long nowNanos = scheduler.getNanos();
-        burstAllowanceNanos = durationNanos + (nowNanos == burstStartNanos ? burstAllowanceNanos : 0);
+        long durationNanos = Math.max(transferNanos, minNanos);
+        boolean continuesBurst = nowNanos == burstStartNanos && receiverId == burstReceiverId;
+        burstAllowanceNanos = transferNanos + (continuesBurst ? burstAllowanceNanos : 0);
+        burstReceiverId = receiverId;
         burstStartNanos = nowNanos;
         long previousEndNanos = Math.max(allowanceEndNanos, nowNanos);
         long maxEndNanos = nowNanos + Math.max(roundTripNanos, burstAllowanceNanos);

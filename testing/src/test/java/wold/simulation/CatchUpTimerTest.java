@@ -6,7 +6,10 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wold.raft.RaftMessage;
+import wold.raft.RaftSettings;
 
 class CatchUpTimerTest {
     private final Scheduler scheduler = new Scheduler(1, null);
@@ -44,6 +47,24 @@ class CatchUpTimerTest {
         var timer = new CatchUpTimer(scheduler, smallSettings);
         sendSnapshot(timer, 150 * MILLISECOND, 4);
         assertThat(timer.getElapsedNanos()).isGreaterThan(60 * SECOND);
+    }
+
+    /** Two snapshots each send one chunk at the same instants. Only a byte window of one receiver would force them to alternate. */
+    @ParameterizedTest
+    @CsvSource({"1,256", "2,1024"})
+    void excludesOneRoundTripForConcurrentSnapshots(int secondReceiverId, int chunkBytes) {
+        var singleTimer = new CatchUpTimer(scheduler, smallSettings);
+        var timer = new CatchUpTimer(scheduler, smallSettings);
+        RaftSettings limits = QuiescenceCheckTest.createLimits(4 << 10, 1024, 1);
+        for (int sequence = 0; sequence < 1_000; sequence++) {
+            var chunk = new RaftMessage.SnapshotChunk(1, 1, 1, 1, sequence, false, new byte[chunkBytes]);
+            singleTimer.recordChunk(1, 0, chunk, limits);
+            timer.recordChunk(1, 0, chunk, limits);
+            timer.recordChunk(secondReceiverId, 1, chunk, limits);
+            scheduler.runFor(300 * MILLISECOND);
+        }
+
+        assertThat(timer.getElapsedNanos()).isGreaterThan(60 * SECOND).isEqualTo(singleTimer.getElapsedNanos());
     }
 
     private void sendSnapshot(CatchUpTimer timer, long intervalNanos) {
