@@ -11,7 +11,7 @@
 A power loss takes that counter and the unsynced lines. The writer now syncs the files before it reports a batch as stored. A start that finds an earlier log but no counter writes a `gap` line, and the counter keeps that obligation through kills and a full disk.
 A start also ends a torn last line, so that the next one stays valid. An exact count would need a sync before each logged request, and so would an upper bound once its reserve is used; the log must not delay requests.
 
-**Test.** `AccessLogCrashTest`, and `AccessLogFilesTest` for the syncs, the torn line and a new log. The cases of the gap, the syncs and the metric fail without their fixes. No real power was cut.
+**Test.** `AccessLogCrashTest`, and `AccessLogFilesTest` for the syncs, the torn line and a new log. The cases of the gap, the syncs and the metric fail without their fixes. The count after a power loss remains an expected failure. No real power was cut.
 
 **Cost.** One atomic addition for each logged request, on a cache line that all loops share, and up to one sync for each batch on the writer's thread. Neither was measured.
 An orderly reboot, and the first start after an upgrade, give a `gap` line too. A kill counts the lines that were written but not yet synced, although they survive.

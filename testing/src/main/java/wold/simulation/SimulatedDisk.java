@@ -149,6 +149,12 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    /** Removes the file {@code name} as a fault, so that the node may quarantine the disk. */
+    public void loseFile(String name) {
+        damaged = true;
+        Objects.requireNonNull(files.remove(name), name);
+    }
+
     public boolean isDamaged() {
         return damaged;
     }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import wold.simulation.Scenario;
@@ -78,6 +79,19 @@ class AccessLogCrashTest {
         startGateway();
 
         assertThat(countDroppedLines()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N4: a power loss also takes the count of the lines that are not on the disk",
+            withExceptions = AssertionError.class)
+    void logsOrCountsARequestThatWasAnsweredBeforeAPowerLoss() {
+        answerTwoReads();
+
+        gateway.cutPower(SECOND);
+        startGateway();
+
+        assertThat(countStoredAndDroppedLines()).isEqualTo(2);
     }
 
     @Test

@@ -22,7 +22,7 @@ class BackfillUnderLoadTest {
     /** The simulator has no compiler. A real leader committed a third of its rate for 2 s (journal/global-indexes.md). */
     @Test
     @ExpectedToFail(
-            value = "The first index discards the leader's compiled commit path",
+            value = "The injected cost of the recompilation after a first index exceeds the leader's spare CPU",
             withExceptions = AssertionError.class)
     void refusesNothingWhileTheLeaderCompilesAgain() {
         assertBackfillWithoutRefusals(4);

@@ -91,7 +91,7 @@ class DrainUnderLoadTest {
     /** A real leader's collector paused it for 2% of the time, and for up to 12% while it retained a follower's log (journal/rolling-restarts.md). */
     @Test
     @ExpectedToFail(
-            value = "Until a follower has caught up, the leader retains its log and serves half of its clients",
+            value = "The injected pauses of a leader that retains a follower's log exceed its spare CPU",
             withExceptions = AssertionError.class)
     void givesNoErrorNearTheSustainedRateWhileAFollowerRestarts() {
         SimulatedMachine follower = load.cluster.listSite(SITE_C).getFirst();

@@ -347,16 +347,18 @@ class SplitLossTest {
         assertThat(fixture.recoverCluster().emptyShards()).doesNotContain(CHILD);
     }
 
+    /** A fix must also make SimulatedDisk keep the files that it quarantines. */
     @Test
     @ExpectedToFail(value = "a recovery reads no quarantined state", withExceptions = AssertionError.class)
     void restartsAShardFromAQuarantinedState() {
         SimulatedMachine damaged = findHolder(PARENT, SITE_C);
         loseDisks(List.of(findHolder(PARENT, SITE_A), findHolder(PARENT, SITE_B)));
         damaged.killProcess(MILLISECOND);
-        SimulatedDisk.Image image = damaged.disk.createImage();
-        image.files().keySet().remove("owner");
-        damaged.disk.restoreImage(image);
+        damaged.disk.loseFile("owner");
         scenario.scheduler.runFor(20 * SECOND);
+        if (damaged.disk.isDamaged()) {
+            throw new IllegalStateException(damaged + " has not quarantined its disk");
+        }
 
         assertThat(fixture.driver.createPlan().emptyShards()).doesNotContain(PARENT);
     }

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
@@ -48,10 +49,28 @@ class PreviousDefinitionsTest {
                 .containsExactly("1 " + tableId);
     }
 
-    /** Each definition has about 13 KB of tags. */
     @Test
     void evictsTheOldestDefinitionsBeyondTheirSizeLimit() {
-        for (int version = 1; version <= 8; version++) {
+        assertThat(fetchEventIndexesAfterUpdates(8)).containsExactly(5, 6, 7, 8);
+    }
+
+    @Test
+    void returnsEveryUnarchivedDefinitionWithinTheSizeLimit() {
+        assertThat(fetchEventIndexesAfterUpdates(4)).containsExactly(1, 2, 3, 4);
+    }
+
+    /** ArchiveTest.restoresTheSettingsBetweenTwoUpdates shows that a restore refuses the time of an evicted definition. */
+    @Test
+    @ExpectedToFail(
+            value = "the map keeps only 64 KiB of the definitions that no checkpoint has stored",
+            withExceptions = AssertionError.class)
+    void returnsEveryUnarchivedDefinitionBeyondTheSizeLimit() {
+        assertThat(fetchEventIndexesAfterUpdates(8)).containsExactly(1, 2, 3, 4, 5, 6, 7, 8);
+    }
+
+    /** Each update sets about 13 KB of tags. */
+    private List<Integer> fetchEventIndexesAfterUpdates(int updateCount) {
+        for (int version = 1; version <= updateCount; version++) {
             String value = String.valueOf(version).repeat(256);
             String tags = IntStream.range(0, 50)
                     .mapToObj(index -> "{'Key':'k" + index + "','Value':'" + value + "'}")
@@ -61,10 +80,9 @@ class PreviousDefinitionsTest {
                     .asString();
             api.sendSuccessfulRequest("TagResource", "{'ResourceArn':'" + arn + "','Tags':[" + tags + "]}");
         }
-
-        assertThat(fetchDefinitions(0))
+        return fetchDefinitions(0).stream()
                 .map(definition -> definition.path("EventIndex").asInt())
-                .containsExactly(5, 6, 7, 8);
+                .toList();
     }
 
     private List<JsonNode> fetchDefinitions(int knownEventCount) {
