@@ -123,7 +123,33 @@ Each line of the README's known issues has an expected failure, except the undia
 | H5, "while a partner restarts" | Only a passing test showed the wait | `PinAvailabilityTest.commitsAfterBothPartnersRebootLateInAnOutage` |
 | Rolling restart | Its expected failures model the compilation, but not a peer's catch-up | Unchanged |
 | An old copy of an archive's `head.json` is not recognized; a restore that ended at its last line makes the next one fail once | The first is a limit of a new promise, and the second a refusal that `RestoreInterruptionTest` demands | No line |
-| H2, backfills, slow disks, packet loss and hot items in a failover | Only [the manual](../docs/known-issues.md) lists them, as measured costs, as it did on 4dcc7bbd | No line or expected failure |
+| H2, backfills, slow disks, packet loss and hot items in a failover | Only [the manual](../docs/known-issues.md) lists them, as measured costs, as it did on 4dcc7bbd | Each has a line and an expected failure |
+
+## Changes after 42ea9a84
+
+A further model that had written none of them read the changed tests through 34d629c1, and the manual's changes after f3989ddd.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `FailureDetectorTest` | Expects an offset of 0 instead of the link's delay | **Was weaker:** it passed if a reading was the receiver's own clock. Repaired: `readsTheWallClockOfThePeer` detects that mutation |
+| `CatchUpTimer`, `QuiescenceCheck`, `SimulatedNetwork`, `SimulatedProcess` | One round trip per full window instead of per message | Stricter, but **was weaker** in that simultaneous transfers added their allowances up. Repaired: only the bytes for one receiver do. `excludesOneRoundTripForConcurrentSnapshots` failed before |
+| `ArchiveTest.restoresTheSettingsBetweenTwoUpdates` | Its expected failure passes with stored definitions, and left the README | **Was weaker:** the refusal remains beyond 64 KiB. Repaired: a line, and an expected failure in `PreviousDefinitionsTest` |
+| `AccessLogCrashTest` | N4's expected failure demands a `gap` line instead of a count, and left the README | **Was weaker:** the lines are still uncounted. Repaired: both are back, beside the new cases |
+| Copy of `concurrent_restore_keeps_state` | Repeats the slow run if that fails | As strict for the bug, since a run with status 0 meets the original check. **Weaker** in that any failure passes. A copy that requires the cause, no `Restored`, a repetition that keeps a later write, and status 0 at the end passes |
+| `unrecorded_completion_skips_replace` | Stops at its assertion | Outdated: it needs the first run to print `Restored`, which was the bug, and the manual calls the next run a resumption. A copy in which that run keeps a later write, and a third one must replace the table, passes |
+| `ChangeReplayTest` | The resend of a key's creation gets `ResourceInUseException` instead of status 500 | Follows 3c133e9b and the manual; still exact. Its other cases are stricter |
+| `ResetDriver`, `SnapshotTransfer`, `RollbackCommandTest` | Stages and copies; `canCommit`; a deployment of 0.3.0 | Each follows the product. No assertion is lost |
+| `ReplicaModel`, `SynchronousSchedule`, `ProtocolModelsTest` | A sixth node, three rules, two scenarios | Follows c8a9a426, with the same invariants. Only with six nodes does the liveness check spread a term, as a real pre-vote does |
+| `ArchiveModelTest`, `RandomSplitLossTest`, `RestoreInterruptionTest`, `OperationFenceTest` | No refusal; more keys and seeds; the injected error; more operations, of which only the new ones may get 503 | Stricter |
+| `AbsentMemberTest`, `LowSpaceTest`, `SparseScanTest`, `SplitLossTest`, `WallTimeSearchTest` | An expected failure passes with the same body | Stricter. With iterations of 500 ms, 1 of 60 pages times out, and so does 1 of 60 `GetItem` calls |
+| `AccessLogFilesTest`, `AccessLogTest`, `BackupDirectoryTest`, `BackupValidityTest`, `BusyBackfillTest`, `CatchUpTimerTest`, `ClusterKeysTest`, `CodecTest`, `DelayedResendTest`, `DisasterRecoveryTest`, `DiskFaultTest`, `DrainUnderLoadTest`, `HalfCloseTest`, `HotItemLoadTest`, `ItemApiTest`, `ItemExpiryTest`, `LargeItemTest`, `LostHistoryTest`, `MapFenceTest`, `OverloadTest`, `PinAvailabilityTest`, `RecoveryAuthorizationTest`, `RestoredTableResendTest`, `SlowLeaderTest`, `StreamStatusTest`, `StripeSenderTest`, `TransactionReaderTest`, `UnsafeRestartTest`, `mutations.txt` | Added cases and mutations; one mutation follows moved source | Stricter |
+| `ArchiveAuthenticationTest`, `FakeDatabase`, `GatewayFixture`, `MapCommandCodecTest`, `QuiescenceCheckTest`, `ReadinessTest`, `ResetPlanTest`, `SimulatedApi`, `SimulatedGateway`, `SimulatedMachine`, `TestNode` | Signatures, helpers and optional behavior | As strict |
+
+All 17 new expected failures were run without their annotation. Only that of `RecoveryAuthorizationTest` uses real processes, and it needs a quorum whose nodes have exited. Three did not fail for their stated cause:
+
+- `SplitLossTest.restartsAShardFromAQuarantinedState` failed in its setup, because the simulator forbids the quarantine of an undamaged disk. It now reaches its assertion.
+- `BackfillUnderLoadTest` also fails without the index, and `DrainUnderLoadTest.givesNoErrorNearTheSustainedRateWhileAFollowerRestarts` without the restart; the restart alone passes.
+  Both show only the effect of an injected cost that was measured on real nodes, so removing that cost would not make them pass. Their reasons now say that it is injected.
 
 ## Other results
 
