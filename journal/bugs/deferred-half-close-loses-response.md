@@ -6,8 +6,8 @@
 
 **Cause.** A decoder that completed deferred input requested another read, which failed because the socket had left epoll.
 
-**Fix.** Once the input has ended, the head of the pipeline drops every request for a read, whichever handler makes it.
+**Fix.** Once the input has ended, the head of the pipeline drops every request for a read, whichever handler makes it. A tester of the fix found that the decoders of a connection that awaited its admission were added ahead of that handler (`early_half_close_loses_response`), so the start adds it again.
 
-**Test.** `HalfCloseTest.answersAWriteWhoseDecodingWasDeferred` failed before.
+**Test.** `HalfCloseTest.answersAWriteWhoseDecodingWasDeferred` and `answersTheWritesOfABurstOfNewConnections` failed before.
 
 **Cost.** None.

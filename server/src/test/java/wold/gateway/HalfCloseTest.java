@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +95,33 @@ class HalfCloseTest {
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .endsWith("\r\n\r\n{}");
         }
+    }
+
+    /** The inputs of most of these connections end while they wait for their admission. */
+    @Test
+    void answersTheWritesOfABurstOfNewConnections() throws IOException {
+        try (var largeServer = new TestServer(GatewaySettings.DEFAULT)) {
+        List<Socket> sockets = new ArrayList<>();
+        largeServer.runOnLoop(() -> {
+            largeServer.fixture.database.holding = true;
+            try {
+                for (int index = 0; index < 200; index++) {
+                    sockets.add(new Socket(largeServer.address.getAddress(), largeServer.address.getPort()));
+                    Http1Requests.sendRequest(largeServer, sockets.getLast(), "PutItem", PUT);
+                    sockets.getLast().shutdownOutput();
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        largeServer.releaseAnswers(200);
+
+        for (Socket connection : sockets) {
+            try (connection) {
+                assertThat(new String(connection.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 200");
+            }
+        }
+    }
     }
 
     @Test

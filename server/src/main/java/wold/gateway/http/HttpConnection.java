@@ -100,6 +100,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Passes the input to the decoders, which must be in the pipeline. */
     void startReading() {
         isStarted = true;
+        if (inputEnded) {
+            // The decoders were added ahead of the earlier handler.
+            dropReadRequests();
+        }
         ByteBuf input = earlyInput;
         if (input != null) {
             earlyInput = null;
@@ -108,6 +112,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         updateBackpressure();
         flushIfInputEnded();
+    }
+
+    /** A decoder that completes its input requests a read, which fails once the socket has left epoll. */
+    private void dropReadRequests() {
+        channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void read(ChannelHandlerContext unusedContext) {}
+        });
     }
 
     boolean hasProtocol() {
@@ -428,11 +440,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
-            // A decoder that completes deferred input requests a read, which fails once the socket has left epoll.
-            channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-                @Override
-                public void read(ChannelHandlerContext unusedContext) {}
-            });
+            dropReadRequests();
             // A write of many TLS records must not pause, because the socket would leave epoll meanwhile.
             channel.config().setWriteSpinCount(Integer.MAX_VALUE);
             scheduleFlush();
