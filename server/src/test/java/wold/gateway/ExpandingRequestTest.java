@@ -32,7 +32,8 @@ class ExpandingRequestTest {
         NON_ASCII_STRING,
         MEMBER_NAME,
         NAME_PLACEHOLDERS,
-        VALUE_PLACEHOLDERS
+        VALUE_PLACEHOLDERS,
+        NULL_MEMBERS
     }
 
     @AfterEach
@@ -52,6 +53,7 @@ class ExpandingRequestTest {
                     case NON_ASCII_STRING ->
                         "{" + KEY + ",'ProjectionExpression':'\u20ac" + "a".repeat(15 << 20) + "'}";
                     case MEMBER_NAME -> "{'" + "a".repeat(15 << 20) + "':1}";
+                    case NULL_MEMBERS -> "{" + joinElements(1_500_000, _ -> "'\\n':null") + "}";
                     case NAME_PLACEHOLDERS ->
                         "{" + KEY + ",'ProjectionExpression':'a','ExpressionAttributeNames':{"
                                 + joinElements(250_000, index -> "'#" + (100_000 + index) + "':'a'") + "}}";

@@ -34,6 +34,9 @@ public final class JsonReader {
     /** So many distinct elements exceed every size limit. It bounds the memory for sorting them. */
     private static final int MAX_SET_ELEMENTS = MAX_SUBSTITUTION_BYTES / 2;
 
+    /** Exceeds the members of the largest transaction. */
+    private static final int MAX_NULL_MEMBER_COUNT = 4_000;
+
     private static final byte[] NULL = "null".getBytes(ISO_8859_1);
     private static final byte[] TRUE = "true".getBytes(ISO_8859_1);
     private static final byte[] FALSE = "false".getBytes(ISO_8859_1);
@@ -47,6 +50,7 @@ public final class JsonReader {
     private final Violations violations = new Violations();
     private final JsonPattern.@Nullable Recorder recorder;
     private String memberName = "";
+    private int nullMemberCount;
 
     /** Whether the next byte opens the object or array that the caller is about to iterate. */
     private boolean atContainerStart;
@@ -70,6 +74,7 @@ public final class JsonReader {
     public void open(byte[] body, int length) {
         scanner.reset(body, length);
         memberName = "the request body";
+        nullMemberCount = 0;
         beginObject();
     }
 
@@ -157,6 +162,9 @@ public final class JsonReader {
         for (String name; (name = nextName()) != null; ) {
             if (!scanner.accept(NULL)) {
                 return name;
+            }
+            if (++nullMemberCount > MAX_NULL_MEMBER_COUNT) {
+                throw new ValidationException("The request has over " + MAX_NULL_MEMBER_COUNT + " members that are null");
             }
         }
         return null;
