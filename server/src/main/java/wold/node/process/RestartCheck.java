@@ -11,6 +11,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
         NodeConfig config = NodeConfig.readFile(runningConfig.file());
         List<MasterKey> masterKeys = config.masterKeySource().readKeys();
         checkIdentity(config, masterKeys);
+        if (overlapsAddress(config.clientListenAddress(), config.peerListenAddress())) {
+            throw new StartupException("cannot listen on " + config.clientListenAddress() + " for both clients and peers");
+        }
         checkAddress(config.clientListenAddress());
         checkAddress(config.peerListenAddress());
         if (!config.dataDirectory().equals(runningConfig.dataDirectory())) {
@@ -80,11 +84,17 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
         }
     }
 
-    /** A port that this process listens on is free at the next start, so only its host is tried. */
+    private static boolean overlapsAddress(InetSocketAddress first, InetSocketAddress second) {
+        return first.getPort() == second.getPort()
+                && (first.equals(second)
+                        || Stream.of(first, second)
+                                .anyMatch(address -> !address.isUnresolved() && address.getAddress().isAnyLocalAddress()));
+    }
+
+    /** An address that this process listens on is free at the next start, so only its host is tried. */
     private void checkAddress(InetSocketAddress address) {
-        boolean isOwnPort = address.getPort()
-                        == runningConfig.clientListenAddress().getPort()
-                || address.getPort() == runningConfig.peerListenAddress().getPort();
+        boolean isOwnPort = overlapsAddress(address, runningConfig.clientListenAddress())
+                || overlapsAddress(address, runningConfig.peerListenAddress());
         try (var socket = new ServerSocket()) {
             socket.bind(isOwnPort ? new InetSocketAddress(address.getHostString(), 0) : address);
         } catch (IOException exception) {

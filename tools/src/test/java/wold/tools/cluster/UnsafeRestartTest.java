@@ -140,6 +140,19 @@ class UnsafeRestartTest {
     }
 
     @Test
+    void keepsANodeRunningWhoseTwoAddressesAreEqual() throws IOException {
+        Path configFile = cluster.getConfigFile("c0");
+        String text = Files.readString(configFile);
+        String peerPort = text.replaceFirst("(?s).*peer_address = \"[^\"]*:([0-9]+)\".*", "$1");
+        Files.writeString(configFile, text.replaceFirst("(endpoint = \"[^\"]*:)[0-9]+", "$1" + peerPort));
+        try {
+            assertThatThrownBy(() -> requestRestart("c0")).hasMessageContaining("for both clients and peers");
+        } finally {
+            Files.writeString(configFile, text);
+        }
+    }
+
+    @Test
     void stopsAtMostOneOfTwoSitesThatRestartAtOnce() throws IOException {
         List<String> names = List.of("b0", "c0");
         for (String name : names) {
