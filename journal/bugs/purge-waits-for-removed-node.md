@@ -8,7 +8,7 @@
 
 **Fix.** Both compare the members while they wait and at their end, and start again after a change. So they do if a node's key version falls: the model tester for the core saw `purge` fail with `ValidationException` after a disk was emptied.
 
-A tester of the fix found that a node which is cut off lists outdated members (`purge_waits_for_isolated_node`), and that `encryption status` could then omit a plaintext node (`stale_members_hide_plaintext`). All three commands now read the current map. Without it, the status lists the cached members and fails.
+A tester of the fix found that a node which is cut off lists outdated members (`purge_waits_for_isolated_node`), and that `encryption status` could then omit a plaintext node (`stale_members_hide_plaintext`). All three commands now read the current map. Without it, the status lists the cached members and fails. That change also retried a refused key until the timeout (`refused_key_hangs_purge`); only a lack of answers is now retried (`failsAtOnceIfItsKeyIsRefused`).
 
 **Test.** `ClusterKeysTest.startsAgainAfterANodeWasReplaced` fails without the comparison, and `startsAgainAfterANodeHasLostItsDisk` failed before.
 

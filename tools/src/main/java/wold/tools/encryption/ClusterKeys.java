@@ -81,6 +81,9 @@ final class ClusterKeys implements AutoCloseable {
             nodes = listMembers(client.fetchCurrentPlacement().nodes());
             return List.of();
         } catch (CommandException exception) {
+            if (!String.valueOf(exception.getMessage()).startsWith("no node answered")) {
+                throw exception;
+            }
             return List.of("The members are unconfirmed: " + exception.getMessage());
         }
     }

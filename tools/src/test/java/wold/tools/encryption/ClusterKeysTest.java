@@ -1,6 +1,7 @@
 package wold.tools.encryption;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -54,13 +55,18 @@ class ClusterKeysTest {
         assertThat(rewrittenVersion).hasValue(1);
     }
 
+    @Test
+    void failsAtOnceIfItsKeyIsRefused() {
+        assertThatThrownBy(() -> runPurge(List::of, (_, _) -> null)).hasMessageStartingWith("AccessDeniedException");
+    }
+
     private static String formatReport(int nodeId, int nextVersion, int rewrittenVersion) {
         return """
                 {'NodeId':%d,'QuarantinedStateCount':0,'Replicas':[],'Keys':{'NextKeyVersion':%d,'RewrittenVersion':%d,'KeyVersion':0,
                 'OldestKeyVersion':0,'PurgeWallMillis':0,'HasPlaintext':false,'OutdatedFileCount':0,'IsDiskFull':false}}""".formatted(nodeId, nextVersion, rewrittenVersion);
     }
 
-    /** {@code answerNode} gets a node's id and a request's body, and returns null for status 503. Returns the purged nodes' names. */
+    /** {@code answerNode} gets a node's id and a request's body, and returns null for status 503. Without node ids, every request is denied. Returns the purged nodes' names. */
     private static Set<String> runPurge(
             Supplier<List<Integer>> listNodeIds, BiFunction<Integer, String, String> answerNode) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -78,7 +84,10 @@ class ClusterKeysTest {
                                                     .formatted(id, endpoint))
                                     .collect(Collectors.joining(",", "{'MoveCount':0,'LeaderSites':[],'Nodes':[", "]}"))
                     : answerNode.apply(nodeId, request);
-            exchange.sendResponseHeaders(body == null ? 503 : 200, 0);
+            if (cachedNodeIds.isEmpty()) {
+                body = "{'__type':'#AccessDeniedException','message':'denied'}";
+            }
+            exchange.sendResponseHeaders(body == null ? 503 : cachedNodeIds.isEmpty() ? 400 : 200, 0);
             exchange.getResponseBody()
                     .write(Objects.requireNonNullElse(body, "{}")
                             .replace('\'', '"')
