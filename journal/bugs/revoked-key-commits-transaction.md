@@ -6,8 +6,8 @@
 
 **Cause.** A shard confirmed its fence while it coordinated undecided attempts, whose `Prepare` has no map version.
 
-**Fix.** A leader confirms a fence only once its earlier attempts are decided. That also covers disabling item expiry and enabling the access log.
+**Fix.** A leader confirms a fence only once its attempts of an older map are decided. That also covers disabling item expiry and enabling the access log. The first version waited for all attempts, so a tester's slow transactions of another key made each resend wait again (`slow_attempts_block_revocation`).
 
-**Test.** `MapFenceTest.confirmsAFenceOnlyAfterTheAttemptsThatPrecedeIt` failed before.
+**Test.** `MapFenceTest.confirmsAFenceOnlyAfterTheAttemptsThatPrecedeIt` failed before, and `confirmsAFenceWithoutTheAttemptsOfTheCurrentMap` with the first version.
 
-**Cost.** Under load, each such call takes one transaction's latency longer.
+**Cost.** Under load, each such call takes one transaction's latency longer. A slow transaction that precedes it can give it status 500 until that one ends.

@@ -137,6 +137,9 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     /** Whether it was aborted because it exceeds the size limit with a dropped index. */
     boolean hasDroppedIndex;
 
+    /** That of the request which started it, or the lowest one if it was recovered. */
+    long mapVersion = Long.MIN_VALUE;
+
     boolean reportsTentative;
     private Commitment commitment = Commitment.OPEN;
     /** Null unless a participant has sent a DelegationRequest. */

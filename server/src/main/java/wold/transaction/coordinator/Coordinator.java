@@ -134,13 +134,14 @@ public final class Coordinator implements PlainAttempts.Starter {
         }
     }
 
-    /** Confirms a fence once no attempt that precedes it can commit later, since a Prepare carries no map version. */
-    public void replyAfterRunningAttempts(ShardLeader leader, Caller caller) {
+    /** Confirms a fence once no attempt of an older map can commit later, since a Prepare carries no map version. */
+    public void replyAfterRunningAttempts(ShardLeader leader, Caller caller, long minMapVersion) {
         replyAfterDecisions(
                 leader,
                 caller,
                 IntStream.range(0, leader.attempts.getElementCount())
                         .mapToObj(leader.attempts::getElement)
+                        .filter(attempt -> attempt.mapVersion < minMapVersion)
                         .toList());
     }
 
@@ -223,6 +224,7 @@ public final class Coordinator implements PlainAttempts.Starter {
         attempt.setReservedBytes(memory, operations.getByteCount());
         attempt.abandonedAttempt = abandonedAttempt;
         attempt.firstCaller = caller;
+        attempt.mapVersion = caller.mapVersion();
         attempt.retryLatencyMillis = submit.roundTripMillis();
         attempt.reportsTentative = abandonedAttempt != null || leader.canUseNotice(caller);
         attempt.setInWindow(admission, true);

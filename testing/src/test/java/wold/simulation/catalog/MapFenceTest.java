@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import wold.item.Digest;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.MapStatus;
@@ -71,6 +72,26 @@ class MapFenceTest {
                 .isEqualTo(MapStatus.OK);
 
         scenario.assertApplied(key, write);
+    }
+
+    @Test
+    void confirmsAFenceWithoutTheAttemptsOfTheCurrentMap() {
+        var append = scenario.client.model.createOperation(
+                1, Scenario.createAppend(scenario.createKey(Scenario.REMOTE_SHARD)), false);
+        var token = new Digest(1, 2);
+        scenario.delayPreparesAndAnswers(250 * MILLISECOND);
+        scenario.cluster.connectClient(
+                0,
+                scenario.getLeader(Scenario.COORDINATOR_SHARD)::equals,
+                loop -> loop.getDatabase()
+                        .bindMapVersion(loop.getNodeLoop().getCatalog()::getVersion)
+                        .writeTransaction(token, token, List.of(append), _ -> {}));
+        scenario.scheduler.runFor(20 * MILLISECOND);
+        long startNanos = scenario.scheduler.getNanos();
+
+        this.<MapStatus>callLoop(SITE_A, (loop, answer) -> loop.getCatalog().fenceShards(answer));
+
+        assertThat(scenario.scheduler.getNanos() - startNanos).isLessThan(150 * MILLISECOND);
     }
 
     @Test
