@@ -353,10 +353,13 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 
 ### Since 0.4.0
 
+- [account-id-invalidates-positions](bugs/account-id-invalidates-positions.md): Setting account_id invalidated stream positions and broke an archive.
 - [applied-table-change-refused](bugs/applied-table-change-refused.md): The resend of an applied table change got a final error.
 - [archive-resumes-with-other-key](bugs/archive-resumes-with-other-key.md): The archiver resumed with a key that could not read its base.
 - [archive-stream-reads-unlogged](bugs/archive-stream-reads-unlogged.md): Reads of the continuous backup's stream left no log line.
+- [archive-windows-need-cluster](bugs/archive-windows-need-cluster.md): Listing an archive's windows needed a reachable cluster.
 - [archiver-stalls-without-exit](bugs/archiver-stalls-without-exit.md): An archiver that could not advance kept running.
+- [arn-batch-drops-writes](bugs/arn-batch-drops-writes.md): A batch writer lost writes to a table that it named by ARN.
 - [at-timestamp-skips-after-restart](bugs/at-timestamp-skips-after-restart.md): AT_TIMESTAMP skipped records after a site had returned.
 - [at-timestamp-skips-while-clock-is-behind](bugs/at-timestamp-skips-while-clock-is-behind.md): AT_TIMESTAMP skipped records while a clock was behind.
 - [attempt-waits-for-unknown-child](bugs/attempt-waits-for-unknown-child.md): An attempt never ended while its coordinator's range table lacked a participant.
@@ -364,6 +367,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [backup-misses-short-lived-table](bugs/backup-misses-short-lived-table.md): A backup lacked a table that existed only around its snapshot.
 - [backup-omits-replacing-table](bugs/backup-omits-replacing-table.md): A backup omitted the tables of an interrupted replacement.
 - [backup-reads-replacement-table](bugs/backup-reads-replacement-table.md): A backup read the table that had taken the name.
+- [backup-refuses-table-arn](bugs/backup-refuses-table-arn.md): backup --table refused an ARN.
 - [base-writer-error-is-silent](bugs/base-writer-error-is-silent.md): An error in the writer of a base did not end the archiver.
 - [batch-resend-confirms-other-deletion](bugs/batch-resend-confirms-other-deletion.md): A batch's resend confirmed a deletion by its sibling's record.
 - [both-restarted-partners-stay-unpinned](bugs/both-restarted-partners-stay-unpinned.md): A crash stopped the shards if both remaining processes had restarted early in an outage.
@@ -376,12 +380,17 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [closed-shard-end-skips-records](bugs/closed-shard-end-skips-records.md): Two rules for a shard's end lost its records.
 - [closed-streams-exhaust-heap](bugs/closed-streams-exhaust-heap.md): Disabled streams stayed in the heap until no node could start.
 - [completed-restore-rewinds-latest](bugs/completed-restore-rewinds-latest.md): A restore of `latest` repeated an earlier, complete restore.
+- [completion-exceeds-item](bugs/completion-exceeds-item.md): A restore of many tables failed after their publication.
 - [concurrent-restarts](bugs/concurrent-restarts.md): Two `cluster restart` commands stopped two sites at once.
+- [concurrent-restore-erases-publication](bugs/concurrent-restore-erases-publication.md): A failing restore deleted another run's record of publication.
+- [concurrent-restore-skips-replace](bugs/concurrent-restore-skips-replace.md): After two overlapping restores, the next `--replace` restored nothing.
 - [conflict-reports-false-violation](bugs/conflict-reports-false-violation.md): A valid move of a unique key was cancelled with UniqueIndexViolation.
 - [crash-after-partners-reboot](bugs/crash-after-partners-reboot.md): A crash just after a partner's reboot stopped shards during an outage.
+- [crash-during-move-in-outage](bugs/crash-during-move-in-outage.md): A crash during a move between the remaining nodes waits for the absent site.
 - [curl-resend-deletes-new-table](bugs/curl-resend-deletes-new-table.md): curl's resend of DeleteTable deleted a newer table.
 - [damage-resets-last-purge](bugs/damage-resets-last-purge.md): After damage, a node reported a purge that had not removed its deleted items.
 - [dead-learner-blocks-reboots](bugs/dead-learner-blocks-reboots.md): An absent member kept rebooted voters out of every quorum.
+- [deferred-half-close-loses-response](bugs/deferred-half-close-loses-response.md): In a burst, half-closed clients got no response.
 - [delayed-start-breaks-archive](bugs/delayed-start-breaks-archive.md): A delayed copy of an archiver's START left a gap.
 - [delayed-update-deletes-new-index](bugs/delayed-update-deletes-new-index.md): A delayed attempt of a refused call deleted a newer index.
 - [deleted-table-blocks-backfill](bugs/deleted-table-blocks-backfill.md): The backfills of a deleted table stalled those of other tables.
@@ -390,6 +399,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [deploy-trailing-dot](bugs/deploy-trailing-dot.md): `deploy` kept the trailing dot of a DNS name.
 - [deposed-leader-reports-old-sizes](bugs/deposed-leader-reports-old-sizes.md): A deposed leader's sizes declined small items as "larger than 4 MB".
 - [drain-keeps-leaders](bugs/drain-keeps-leaders.md): A draining node kept its leaders while its followers lacked CPU.
+- [drain-overloads-busy-successor](bugs/drain-overloads-busy-successor.md): A drain under heavy load overloaded a warm successor.
 - [drain-overloads-uncompiled-successor](bugs/drain-overloads-uncompiled-successor.md): A drain overloaded a successor that had not warmed up.
 - [dropped-ids-prevent-restart](bugs/dropped-ids-prevent-restart.md): After tables with indexes were purged, no node could start.
 - [dropped-index-counts-toward-size](bugs/dropped-index-counts-toward-size.md): A deleted index declined a write as "larger than 4 MB".
@@ -411,9 +421,13 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [growing-item-starves-transaction](bugs/growing-item-starves-transaction.md): A transaction on a growing item never got an outcome.
 - [hot-duplicate-blocks-backfill](bugs/hot-duplicate-blocks-backfill.md): The backfill of a unique index never ended while a duplicate was updated.
 - [hot-item-blocks-backfill](bugs/hot-item-blocks-backfill.md): A backfill never ended while one item's index key kept changing.
+- [idle-resolved-timestamp-lags](bugs/idle-resolved-timestamp-lags.md): With many shards on a loop, idle streams lagged.
 - [idle-stripe-loses-piece](bugs/idle-stripe-loses-piece.md): A stripe that closed as idle lost a piece, and its link stalled.
 - [indexed-item-cannot-be-deleted](bugs/indexed-item-cannot-be-deleted.md): A backfill left an item that could be neither deleted nor made smaller.
+- [invalid-requests-unlogged](bugs/invalid-requests-unlogged.md): Invalid requests that named a logged table left no line.
 - [isolated-stream-read-unlogged](bugs/isolated-stream-read-unlogged.md): A node that was cut off served a logged table's stream without logging.
+- [key-add-leaves-key-active](bugs/key-add-leaves-key-active.md): After a lost response, key add left its key active.
+- [key-rotation-repeats-write](bugs/key-rotation-repeats-write.md): A retry under a rotated access key applied twice.
 - [known-l35-cli-retry](bugs/known-l35-cli-retry.md): L35: the AWS CLI's retry of a debit applied twice.
 - [known-l35-curl-resend](bugs/known-l35-curl-resend.md): L35: curl signed its resend again, and the write applied twice.
 - [known-n1-batch-resend-refused](bugs/known-n1-batch-resend-refused.md): N1: an applied batch got ValidationException when it was resent.
@@ -423,6 +437,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [lagging-clock-restores-empty-table](bugs/lagging-clock-restores-empty-table.md): A lagging clock made a restore return a later, empty table.
 - [large-records-exhaust-reader](bugs/large-records-exhaust-reader.md): Large records exhausted the heap of stream readers and the archiver.
 - [large-refused-body-fills-log](bugs/large-refused-body-fills-log.md): A refused table change of 15 MB filled the log and delayed its loop.
+- [late-probes-override-correct-clock](bugs/late-probes-override-correct-clock.md): Late probes could override a correct clock.
 - [late-resend-gets-other-refusal](bugs/late-resend-gets-other-refusal.md): A late resend of a refused table change got another error.
 - [latest-consumer-skips-children](bugs/latest-consumer-skips-children.md): Flink skipped the records between a split and its next discovery.
 - [latest-replays-split-parent](bugs/latest-replays-split-parent.md): A LATEST iterator of a split shard returned all old records.
@@ -441,9 +456,12 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [migration-loop-token-too-long](bugs/migration-loop-token-too-long.md): The manual's retry loops built a token of 37 characters.
 - [mismatch-before-freed-token](bugs/mismatch-before-freed-token.md): A payload ran after it had got a mismatch.
 - [mismatch-reported-as-deleted-table](bugs/mismatch-reported-as-deleted-table.md): A token's second payload was told that a table was deleted.
+- [mistaken-rollback-edits-deployment](bugs/mistaken-rollback-edits-deployment.md): `cluster rollback` changed a deployment that had no copy to return to.
 - [mistyped-index-key-declines](bugs/mistyped-index-key-declines.md): The Java client declined an order with a mistyped index key.
 - [mixed-encryption-backup-unrestorable](bugs/mixed-encryption-backup-unrestorable.md): A backup of which only some workers had a key completed.
+- [move-target-pins-late](bugs/move-target-pins-late.md): The target of a move in an outage pinned only after 30 s.
 - [moves-deadlock](bugs/moves-deadlock.md): Moves that waited for a repair kept that repair from starting.
+- [moving-items-refuse-read](bugs/moving-items-refuse-read.md): A read was refused for sizes of different moments.
 - [n10-split-waits-for-metadata](bugs/n10-split-waits-for-metadata.md): N10: half of a shard was unavailable if the metadata group failed during a split.
 - [n13-leaders-stay-on-slow-substitute](bugs/n13-leaders-stay-on-slow-substitute.md): N13: shed leaders stayed on a substitute that had become slow.
 - [n2-foreign-arn-acts-on-local-table](bugs/n2-foreign-arn-acts-on-local-table.md): N2: in an upgraded cluster, another account's ARN acted on the local table.
@@ -455,35 +473,46 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [n5-archive-index-not-authenticated](bugs/n5-archive-index-not-authenticated.md): N5: the index of an encrypted archive was not authenticated.
 - [n5-manifests-not-authenticated](bugs/n5-manifests-not-authenticated.md): N5: the manifests of an encrypted backup were not authenticated.
 - [new-index-stops-expiry](bugs/new-index-stops-expiry.md): A new index stopped item expiry until the pass ended.
+- [null-members-stall-loop](bugs/null-members-stall-loop.md): Millions of null members stalled a loop.
 - [old-archiver-damages-signed-period](bugs/old-archiver-damages-signed-period.md): An archiver of 0.4.0 made a signed period unrestorable.
 - [old-index-blocks-archive](bugs/old-index-blocks-archive.md): One damaged byte in an old period blocked every restore and the archiver.
 - [old-recover-command-fails](bugs/old-recover-command-fails.md): `cluster recover` of 0.4.0 says that a node of 0.5.0 does not answer.
 - [one-clock-stops-ledger-expiry](bugs/one-clock-stops-ledger-expiry.md): One node's brief clock error stopped the ledger's expiry for weeks.
+- [orderly-stop-loses-log-lines](bugs/orderly-stop-loses-log-lines.md): An orderly stop lost access log lines behind a slow sync.
 - [other-staged-restore-rewinds-latest](bugs/other-staged-restore-rewinds-latest.md): A staged restore of other tables made `latest` an old time.
 - [outage-applies-later-deletion](bugs/outage-applies-later-deletion.md): After an outage, a restore applied a later deletion of a table.
 - [overload-returns-500](bugs/overload-returns-500.md): A sudden overload ended in status 500 instead of refusals.
 - [oversized-reads-delay-writes](bugs/oversized-reads-delay-writes.md): An oversized read that also named an absent item copied all its items.
-- [partial-vouching-blocks-recovery](bugs/partial-vouching-blocks-recovery.md): With five replicas, a voter that stopped during an outage can wait for an absent one.
+- [partial-vouching-blocks-recovery](bugs/partial-vouching-blocks-recovery.md): With five replicas, a voter that stopped during an outage waited for an absent one.
 - [paused-node-checkpoint-lacks-table](bugs/paused-node-checkpoint-lacks-table.md): A pause of a node gave a checkpoint a new timestamp with old tables.
 - [pending-write-refuses-read](bugs/pending-write-refuses-read.md): Pending writes refused a small read as too large.
 - [pin-agreement-expires](bugs/pin-agreement-expires.md): A shard never pinned its quorum under short heartbeats.
 - [plain-resend-after-table-change](bugs/plain-resend-after-table-change.md): An applied plain write got "not applied" when it was resent to a deleted or recreated table.
 - [position-expires-with-own-record](bugs/position-expires-with-own-record.md): A reader could not resume once its last transaction had expired.
+- [proxy-timeout-stops-reader](bugs/proxy-timeout-stops-reader.md): A proxy's status 408 stopped a stream reader.
 - [purge-ends-before-quarantine-sync](bugs/purge-ends-before-quarantine-sync.md): A purge ended before the deletion of a `damaged` directory was synced.
 - [purge-keeps-backfill-cursor](bugs/purge-keeps-backfill-cursor.md): A deleted item's key survived every purge after a split during a backfill.
+- [purge-names-finished-backup](bugs/purge-names-finished-backup.md): `purge` named the snapshot of a backup that had ended.
+- [purge-waits-for-removed-node](bugs/purge-waits-for-removed-node.md): purge kept waiting for a node that was removed.
+- [purged-table-blocks-restore](bugs/purged-table-blocks-restore.md): A restore refused the lifetime of a table that was purged during a pause of the archiver.
 - [reader-ends-early-at-split](bugs/reader-ends-early-at-split.md): A reader of a disabled stream ended without its transactions.
 - [ready-before-compilation](bugs/ready-before-compilation.md): H3: a node without a warm-up was ready while it still compiled.
-- [reboot-during-replacement](bugs/reboot-during-replacement.md): A reboot during the rebuild of a lost node stops shards.
+- [reboot-during-replacement](bugs/reboot-during-replacement.md): A reboot during the rebuild of a lost node stopped shards.
 - [rebuild-exhausts-descriptors](bugs/rebuild-exhausts-descriptors.md): A node that was rebuilt with a stream ran out of descriptors.
 - [recovered-commit-changes-capacity](bugs/recovered-commit-changes-capacity.md): After a leader's crash, a replay reported other capacity units.
+- [recovery-admits-duplicate-keys](bugs/recovery-admits-duplicate-keys.md): After a recovery, a unique index accepted duplicates and failed.
 - [recovery-child-waits](bugs/recovery-child-waits.md): A child waited for ever for its range, or lost rows that its parent had.
 - [recovery-deletes-surviving-rows](bugs/recovery-deletes-surviving-rows.md): A recovery deleted the rows that survived on the parent of a split.
 - [recovery-during-move](bugs/recovery-during-move.md): A recovery missed or stalled a shard that had moved.
 - [recovery-empties-grandchild](bugs/recovery-empties-grandchild.md): A recovery restarted a shard empty, although its grandparent had the rows.
+- [recovery-ignores-older-replica](bugs/recovery-ignores-older-replica.md): A recovery restarted a child empty, and erased an older replica that had its rows.
 - [recovery-keeps-purged-table](bugs/recovery-keeps-purged-table.md): A recovery brought the rows of a purged table back.
 - [recovery-lacks-split](bugs/recovery-lacks-split.md): After a recovery, half of a range had no shard.
+- [recovery-misses-added-node](bugs/recovery-misses-added-node.md): `cluster recover` failed if a node was added meanwhile.
+- [recovery-omits-time](bugs/recovery-omits-time.md): A recovery printed no time to reconcile from, although one was known.
 - [recovery-reuses-child-shard-id](bugs/recovery-reuses-child-shard-id.md): After a recovery, the child of a lost split overwrote confirmed writes.
 - [recovery-revokes-last-admin-key](bugs/recovery-revokes-last-admin-key.md): A recovery revoked the last admin key.
+- [recovery-skips-obsolete-voter](bugs/recovery-skips-obsolete-voter.md): `cluster recover` skipped a shard with one intact, one empty and one obsolete disk.
 - [recovery-uses-stale-map-file](bugs/recovery-uses-stale-map-file.md): A recovery replaced the surviving metadata replica by an older map file.
 - [refused-batch-applies-after-undeletion](bugs/refused-batch-applies-after-undeletion.md): A batch was refused although a delayed transmission could still apply.
 - [refused-batch-applies-writes](bugs/refused-batch-applies-writes.md): A batch that got ValidationException applied its other writes.
@@ -501,7 +530,10 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [replay-omits-index-capacity](bugs/replay-omits-index-capacity.md): A replay omitted the capacity units of a deleted index.
 - [requests-naming-table-unlogged](bugs/requests-naming-table-unlogged.md): Some requests that named a logged table left no line.
 - [restart-accepts-changed-directories](bugs/restart-accepts-changed-directories.md): A restart stopped a node with a dangling link or another data directory.
+- [restart-accepts-changed-secret](bugs/restart-accepts-changed-secret.md): `cluster restart` stopped a node whose first secret was edited.
+- [restart-accepts-lowered-memory](bugs/restart-accepts-lowered-memory.md): `cluster restart` stopped a node whose lowered memory could not replay its log.
 - [restart-accepts-unusable-config](bugs/restart-accepts-unusable-config.md): `cluster restart` stopped a node whose directories were unusable.
+- [restart-accepts-used-port](bugs/restart-accepts-used-port.md): A restart stopped a node whose new address was in use.
 - [restart-with-full-disk](bugs/restart-with-full-disk.md): `cluster restart` stopped all writes while a disk was full.
 - [restart-with-invalid-tls-files](bugs/restart-with-invalid-tls-files.md): `cluster restart` stopped a node that could not start again.
 - [restarted-isolated-node-stalls-reader](bugs/restarted-isolated-node-stalls-reader.md): A node that restarted while cut off reported no new records.
@@ -511,7 +543,9 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [restore-guesses-tables-without-events](bugs/restore-guesses-tables-without-events.md): Without table events, a restore took a checkpoint's tables.
 - [restore-resume-with-skipped-item](bugs/restore-resume-with-skipped-item.md): A restore could not resume if an index had skipped an item.
 - [restore-states-purge-replaced-tables](bugs/restore-states-purge-replaced-tables.md): The state tables of a large restore purged the tables that it had replaced.
+- [resumed-restore-ignores-recovery](bugs/resumed-restore-ignores-recovery.md): A resumed restore reported success for a table that `cluster recover` had partly emptied.
 - [reverted-transaction-confirmed](bugs/reverted-transaction-confirmed.md): The resend of a transaction that a restore had reverted was confirmed.
+- [revoked-key-commits-transaction](bugs/revoked-key-commits-transaction.md): A revoked key's transaction committed after the revocation.
 - [revoked-key-reads-stream](bugs/revoked-key-reads-stream.md): A revoked key read records at a node that was cut off.
 - [revoked-key-rotates-data-key](bugs/revoked-key-rotates-data-key.md): A revoked key changed a lagging node.
 - [rollback-ignores-running-nodes](bugs/rollback-ignores-running-nodes.md): `cluster rollback` took nodes that refused its key for stopped.
@@ -548,6 +582,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [stream-batch-reads-oom](bugs/stream-batch-reads-oom.md): GetRecords with several iterators exhausted a node's heap.
 - [stream-files-exhaust-descriptors](bugs/stream-files-exhaust-descriptors.md): Stream files used up the limit on open files.
 - [stream-readers-starve-writes](bugs/stream-readers-starve-writes.md): Consumers of a backlog made purchases fail.
+- [stream-records-prevent-delta](bugs/stream-records-prevent-delta.md): A full follower never tried a delta if most of its shard was stream records.
 - [suspended-leader-refuses-dates](bugs/suspended-leader-refuses-dates.md): During a site outage, a leader that had been suspended refused current dates.
 - [table-active-before-stream-records](bugs/table-active-before-stream-records.md): A table was ACTIVE before its stream recorded.
 - [table-change-burst-returns-500](bugs/table-change-burst-returns-500.md): The excess of a burst of table changes got status 500.
@@ -556,8 +591,12 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [ten-mutations-survived-their-tests](bugs/ten-mutations-survived-their-tests.md): Ten mutations survived the tests that name them.
 - [tests-depended-on-schedules](bugs/tests-depended-on-schedules.md): Three tests depended on timing or on lucky seeds.
 - [throttled-batch-confirmed-after-replace](bugs/throttled-batch-confirmed-after-replace.md): The resend of a throttled batch was confirmed after a restore had reverted its write.
+- [unfinalized-cluster-refuses-backup](bugs/unfinalized-cluster-refuses-backup.md): A cluster refused backups of 0.5.0 until its upgrade was finalized.
 - [unfinalized-outage-drops-table](bugs/unfinalized-outage-drops-table.md): Before finalize, a restore to a time after an outage lacked a table.
 - [unfinalized-restore-enables-ttl](bugs/unfinalized-restore-enables-ttl.md): Before finalize, a restore turned on a disabled time to live.
+- [unreadable-parent-is-not-synced](bugs/unreadable-parent-is-not-synced.md): A repeated backup succeeded in a directory whose parent was never synced.
+- [unrelated-restore-discards-completion](bugs/unrelated-restore-discards-completion.md): A restore of other tables deleted an interrupted restore's completion.
+- [updating-table-counts-as-absent](bugs/updating-table-counts-as-absent.md): Backups and restores took an UPDATING table for absent.
 - [waiting-pages-exhaust-heap](bugs/waiting-pages-exhaust-heap.md): Pages that waited for a silent shard exhausted a node's heap.
 - [write-conflicts-with-reported-checks](bugs/write-conflicts-with-reported-checks.md): A write conflicted with condition checks that had all been reported.
 - [write-repeats-in-rekeyed-table](bugs/write-repeats-in-rekeyed-table.md): A plain write applied twice in a table that was recreated with another key.

@@ -26,7 +26,28 @@ CPU time is divided by the timely purchases. The last column covers the whole co
 - A small cost is possible. The last pair differs by 3% of CPU time, and def204a6's own runs by 9%. The only quiet pair of an earlier comparison, of 183b90f4 with 2,000,000 members for 18 s, differed by 8.8% (71.9 against 66.1 µs).
 - In the last run, 1,433 purchases failed, against 89 in the run of 0.4.0 before it and 18 in def204a6's other quiet run. [A comparison at lower rates](#hot-items) found no cost for hot items. [The time breakdown](time-breakdown.md) has what is known of the cause.
 
-Not measured: later commits, the full size, 140,000/s or saturation, a run long enough to fill the ledger, TLS, several nodes per site, faults, streams, indexes, large items and backups.
+Not measured: the full size, saturation, a run long enough to fill the ledger, TLS, several nodes per site, faults, streams, indexes, large items and backups.
+
+### Two rates
+
+0.4.0 and 34d629c1 ran alternately on the same kind of machine. Each run offered both rates to one cluster, and every audit passed:
+
+    CLIENT_CORES=12-31 scripts/benchmark-one-machine.sh data --members 6000000 --rate 100000 --warmup-seconds 25 --seconds 45 --threads 10 \
+      -- --members 6000000 --rate 140000 --warmup-seconds 10 --seconds 30 --threads 10
+
+Each cell has the figures at 100,000/s and at 140,000/s.
+
+| commit | CPU µs per purchase | within 1 s (%) | failed | refusals | server errors | wait for the host's cores (s) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 70.9; 73.1 | 99.983; 97.741 | 67; 88,372 | 0; 109,913 | 0; 0 | 2.5 |
+| 34d629c1 | 75.4; 73.2 | 99.961; 93.519 | 177; 255,253 | 0; 343,926 | 0; 0 | 2.2 |
+| 0.4.0 | 76.6; 68.6 | 99.941; 99.019 | 286; 36,599 | 0; 43,109 | 0; 0 | 1.9 |
+| 34d629c1 | 68.9; 66.2 | 99.987; 99.937 | 22; 95 | 0; 0 | 0; 0 | 0.9 |
+| 0.4.0 | 65.2; 61.4 | 99.974; 99.971 | 114; 88 | 0; 0 | 0; 0 | 0.8 |
+| 34d629c1 | 135.6; 121.6 | 72.652; 58.662 | 1,084,682; 1,661,585 | 1,536,955; 1,950,958 | 39,092; 157,110 | 638.5 |
+
+These runs show neither a cost nor a gain either. Each commit sustained 140,000/s once, so N12 remains, and is not shown to have grown.
+The last run had a busy host. It shows that such an overload still gives server errors, and not only refusals.
 
 ### Hot items
 
@@ -64,21 +85,26 @@ with three nodes on six cores of a busy machine. Every audit passed.
 | d87227ad | 20,000 seeds from 32,000,000 | Three failed, by [a new bug](bugs/late-resend-gets-other-refusal.md) and [an old one](bugs/stale-requests-stop-map-changes.md). They pass with the fixes |
 | fe45761a | 24,000 seeds from 33,000,000 | Passed |
 | 342c8ad9 to a39b3845 | The 116 reproduction scripts of the known bugs of 0.4.0, some as adapted copies | Passed. `archive/archive_backlog_exceeds_heap` first exceeded its time limit on saturated cores |
+| 977329f8 | 12,000 seeds from 35,000,000 | Passed |
+| bf204fe7 | The upgrade, rollback and finalization under both loads, as on 2c808540 | Passed |
 
 The script of L35 passes because its debit is refused, and still fails on a table without `IdempotencyRequired`.
 The answer to an expired position depends on the `User-Agent` of Flink's connector 5, which was read but not run.
 
 ## Model testers
 
-Three testers of 0.4.0 found 12 bugs, and three of 4dcc7bbd found 11. All are fixed. Thirteen testers of the fixes found 37, many of them incomplete fixes or regressions. These remain:
+Three testers of 0.4.0 found 12 bugs, three of 4dcc7bbd found 11, and five of 42ea9a84 to 07f29cf5 found 17. A reader of the manual found three more.
+Nineteen testers of the fixes found 50, many of them incomplete fixes or regressions. [The README](../README.md#known-issues) lists what remains.
 
-- [A crash during a move between the remaining nodes](bugs/crash-during-move-in-outage.md) of an outage can stop shards.
-- [`cluster recover` of 0.4.0](bugs/old-recover-command-fails.md) fails against a node of 0.5.0.
-
-No tester has tried f2ca3d4e and 025cc463.
+No tester has tried 920e1e54, 47b765a1, or the corrections after e95a8899.
 
 ## Leads
 
+- A `stream read` that starts while the nodes have different values of `account_id` once failed with an error about its ARN.
+- A local `cluster restart` once waited over 200 s despite `--timeout-seconds 20`, probably for an outdated endpoint in `cluster.json`.
+- A disk that is emptied during a node's first key rotation may go unnoticed by `purge`.
+- Moving all files of the access log away before a reboot may suppress its `gap` line.
+- A pause together with a failed link may make the target of a move pin its quorum early.
 - `transaction cancel` ignores a deleted idempotency table, so its key might apply after an undeletion. `transaction describe` fails if a table is deleted while it lists them.
 - An expired pipelined item that is checked continuously may never be deleted.
 - With five replicas and two absent, a second crash 15 s after a rebuild target's start once stopped 3 of 19 shards, on overloaded cores.

@@ -101,27 +101,28 @@ class HalfCloseTest {
     @Test
     void answersTheWritesOfABurstOfNewConnections() throws IOException {
         try (var largeServer = new TestServer(GatewaySettings.DEFAULT)) {
-        List<Socket> sockets = new ArrayList<>();
-        largeServer.runOnLoop(() -> {
-            largeServer.fixture.database.holding = true;
-            try {
-                for (int index = 0; index < 200; index++) {
-                    sockets.add(new Socket(largeServer.address.getAddress(), largeServer.address.getPort()));
-                    Http1Requests.sendRequest(largeServer, sockets.getLast(), "PutItem", PUT);
-                    sockets.getLast().shutdownOutput();
+            List<Socket> sockets = new ArrayList<>();
+            largeServer.runOnLoop(() -> {
+                largeServer.fixture.database.holding = true;
+                try {
+                    for (int index = 0; index < 200; index++) {
+                        sockets.add(new Socket(largeServer.address.getAddress(), largeServer.address.getPort()));
+                        Http1Requests.sendRequest(largeServer, sockets.getLast(), "PutItem", PUT);
+                        sockets.getLast().shutdownOutput();
+                    }
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
                 }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-        largeServer.releaseAnswers(200);
+            });
+            largeServer.releaseAnswers(200);
 
-        for (Socket connection : sockets) {
-            try (connection) {
-                assertThat(new String(connection.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 200");
+            for (Socket connection : sockets) {
+                try (connection) {
+                    assertThat(new String(connection.getInputStream().readAllBytes(), UTF_8))
+                            .startsWith("HTTP/1.1 200");
+                }
             }
         }
-    }
     }
 
     @Test

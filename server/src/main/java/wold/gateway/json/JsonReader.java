@@ -164,7 +164,8 @@ public final class JsonReader {
                 return name;
             }
             if (++nullMemberCount > MAX_NULL_MEMBER_COUNT) {
-                throw new ValidationException("The request has over " + MAX_NULL_MEMBER_COUNT + " members that are null");
+                throw new ValidationException(
+                        "The request has over " + MAX_NULL_MEMBER_COUNT + " members that are null");
             }
         }
         return null;

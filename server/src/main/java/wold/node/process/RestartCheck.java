@@ -11,9 +11,9 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.crypto.MasterKey;
 import wold.metadata.distribution.MapFiles;
@@ -46,7 +46,8 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
         List<MasterKey> masterKeys = config.masterKeySource().readKeys();
         checkIdentity(config, masterKeys);
         if (overlapsAddress(config.clientListenAddress(), config.peerListenAddress())) {
-            throw new StartupException("cannot listen on " + config.clientListenAddress() + " for both clients and peers");
+            throw new StartupException(
+                    "cannot listen on " + config.clientListenAddress() + " for both clients and peers");
         }
         checkAddress(config.clientListenAddress());
         checkAddress(config.peerListenAddress());
@@ -88,7 +89,8 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
         return first.getPort() == second.getPort()
                 && (first.equals(second)
                         || Stream.of(first, second)
-                                .anyMatch(address -> !address.isUnresolved() && address.getAddress().isAnyLocalAddress()));
+                                .anyMatch(address -> !address.isUnresolved()
+                                        && address.getAddress().isAnyLocalAddress()));
     }
 
     /** An address that this process listens on is free at the next start, so only its host is tried. */
