@@ -10,4 +10,6 @@
 
 **Test.** `MapFenceTest.confirmsAFenceOnlyAfterTheAttemptsThatPrecedeIt` failed before, and `confirmsAFenceWithoutTheAttemptsOfTheCurrentMap` with the first version.
 
-**Cost.** Under load, each such call takes one transaction's latency longer. A slow transaction that precedes it can give it status 500 until that one ends.
+**Cost.** Under load, each such call takes one transaction's latency longer.
+
+**Open.** A slow transaction of any key that precedes the call gives it status 500 until that one ends, so `slow_attempts_block_revocation` still fails. The key is removed from the map at once. Abandoning such attempts instead has not been tried. `confirmsAFenceWithoutAnEarlierAttemptOfAValidKey` is expected to fail.

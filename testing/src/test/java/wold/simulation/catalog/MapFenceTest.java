@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.Digest;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
@@ -76,6 +77,19 @@ class MapFenceTest {
 
     @Test
     void confirmsAFenceWithoutTheAttemptsOfTheCurrentMap() {
+        assertFenceIgnoresASlowAttempt(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an attempt has its map version but not its key, so a fence waits for those of every key",
+            withExceptions = AssertionError.class)
+    void confirmsAFenceWithoutAnEarlierAttemptOfAValidKey() {
+        assertFenceIgnoresASlowAttempt(1);
+    }
+
+    /** The attempt's map is {@code versionLag} versions older than the fence. */
+    private void assertFenceIgnoresASlowAttempt(int versionLag) {
         var append = scenario.client.model.createOperation(
                 1, Scenario.createAppend(scenario.createKey(Scenario.REMOTE_SHARD)), false);
         var token = new Digest(1, 2);
@@ -84,7 +98,7 @@ class MapFenceTest {
                 0,
                 scenario.getLeader(Scenario.COORDINATOR_SHARD)::equals,
                 loop -> loop.getDatabase()
-                        .bindMapVersion(loop.getNodeLoop().getCatalog()::getVersion)
+                        .bindMapVersion(() -> loop.getNodeLoop().getCatalog().getVersion() - versionLag)
                         .writeTransaction(token, token, List.of(append), _ -> {}));
         scenario.scheduler.runFor(20 * MILLISECOND);
         long startNanos = scenario.scheduler.getNanos();
