@@ -413,6 +413,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [example-skips-unwritten-output](bugs/example-skips-unwritten-output.md): A stream position was saved beyond the stored output.
 - [export-errors-omit-cause](bugs/export-errors-omit-cause.md): Irregular exports were refused without their cause.
 - [f13-purge-omits-outdated-replicas](bugs/f13-purge-omits-outdated-replicas.md): F13: a purge did not name the copies that it cannot reach.
+- [failing-seeds-of-0.5.0](bugs/failing-seeds-of-0.5.0.md): Three seeds end a node or time out.
 - [flink-abandons-expired-shard](bugs/flink-abandons-expired-shard.md): Flink stopped reading a shard whose position had expired.
 - [full-access-log-leaks-descriptors](bugs/full-access-log-leaks-descriptors.md): A full disk under the access log leaked file descriptors.
 - [full-disk-restart-drops-stream-records](bugs/full-disk-restart-drops-stream-records.md): New stream records expired at once after full disks and a restart.
@@ -477,6 +478,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [old-archiver-damages-signed-period](bugs/old-archiver-damages-signed-period.md): An archiver of 0.4.0 made a signed period unrestorable.
 - [old-index-blocks-archive](bugs/old-index-blocks-archive.md): One damaged byte in an old period blocked every restore and the archiver.
 - [old-recover-command-fails](bugs/old-recover-command-fails.md): `cluster recover` of 0.4.0 says that a node of 0.5.0 does not answer.
+- [old-stamp-after-cluster-time-reset](bugs/old-stamp-after-cluster-time-reset.md): A suspended gateway's write applied again after cluster time was set back.
 - [one-clock-stops-ledger-expiry](bugs/one-clock-stops-ledger-expiry.md): One node's brief clock error stopped the ledger's expiry for weeks.
 - [orderly-stop-loses-log-lines](bugs/orderly-stop-loses-log-lines.md): An orderly stop lost access log lines behind a slow sync.
 - [other-staged-restore-rewinds-latest](bugs/other-staged-restore-rewinds-latest.md): A staged restore of other tables made `latest` an old time.
