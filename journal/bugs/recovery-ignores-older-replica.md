@@ -16,11 +16,8 @@ The command names the donor, the shards that get only an unfinished copy, and th
 
 **Tests.** Eight cases of `SplitLossTest` and seeds 39 and 47 of `RandomSplitLossTest` fail without donors. `copiesTheRowsOfALostChildFromAShorterLogOfItsParent`, formerly an expected failure, also fails if the old disk accepts entries.
 
-**Open**, each with an expected failure in `SplitLossTest`:
-
-- A parent with an intact majority catches its old replica up as usual, which discards the rows before a recovery starts.
-- A former voter erases its old replica once another member reports its removal, also if the shard has no quorum (`SplitLossTest.copiesTheRowsOfALostChildFromAFormerVoterOfItsParent`, expected to fail; simulator only, no fix tried).
-- A quarantined state is not read, since nothing shows which of its files are consistent. Its node deletes it within hours once its shards serve.
+**Open.** [An intact parent discards the rows](intact-parent-discards-child-rows.md) before a recovery starts, and [no quarantined state is read](recovery-ignores-quarantine.md).
+[A former voter](former-voter-erases-last-rows.md) needed a further fix.
 
 **Limits.** An ancestor's complete rows replace a child's partial copy, even a newer one: a union could leave index entries without their items. A disk that returns after its shard's reset is obsolete, as before.
 

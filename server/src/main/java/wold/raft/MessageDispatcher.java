@@ -96,7 +96,7 @@ final class MessageDispatcher {
         group.loop.syncQueue.runAfterSync(() -> group.sendMessage(senderId, reply));
         if (leader != null) {
             leader.handleTermQuery(senderId, nonce);
-            group.notifyIfRemoved(senderId);
+            group.answerFormerMember(senderId);
         }
     }
 

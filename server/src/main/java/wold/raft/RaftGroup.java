@@ -520,8 +520,15 @@ public final class RaftGroup implements Replica {
         }
     }
 
+    /** A leader without a quorum sends no removal, because a reset can need the former member's rows. That member repeats its request. */
+    public void answerFormerMember(int nodeId) {
+        if (leader != null && !leader.lacksCaughtUpQuorum()) {
+            notifyIfRemoved(nodeId);
+        }
+    }
+
     /** Tells {@code nodeId} to drop its replica, if this replica knows for certain that it is no member. */
-    public void notifyIfRemoved(int nodeId) {
+    void notifyIfRemoved(int nodeId) {
         if (leader != null && leader.isServing() && isConfigurationCommitted() && !configuration.isMember(nodeId)) {
             sendMessage(nodeId, new RaftMessage.Removal(term, commitIndex, configuration));
         }

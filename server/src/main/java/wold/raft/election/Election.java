@@ -142,7 +142,7 @@ public final class Election {
             group.clearLeader();
         }
         if (request.isPreVote() && group.getLeader() != null) {
-            group.notifyIfRemoved(candidateId);
+            group.answerFormerMember(candidateId);
             Progress member = group.getLeader().findMember(candidateId);
             if (member != null) {
                 member.sendHeartbeat();

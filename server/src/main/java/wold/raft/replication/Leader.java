@@ -159,7 +159,7 @@ public final class Leader {
     }
 
     /** Returns whether commits wait until a further voter has caught up. */
-    boolean lacksCaughtUpQuorum() {
+    public boolean lacksCaughtUpQuorum() {
         int caughtUpWeight = 0;
         for (Progress member : members) {
             caughtUpWeight += member.isCaughtUp() ? member.weight : 0;

@@ -191,9 +191,6 @@ class SplitLossTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a former voter learns of its removal, and erases its replica before a recovery starts",
-            withExceptions = AssertionError.class)
     void copiesTheRowsOfALostChildFromAFormerVoterOfItsParent() {
         fixture.splitShard(PARENT);
         SimulatedMachine donor = findHolder(CHILD, SITE_C);
@@ -206,6 +203,28 @@ class SplitLossTest {
 
         assertThat(plan.incompleteShards()).isEmpty();
         fixture.assertServed(keys);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an intact parent has its former voter erase the rows before a recovery starts",
+            withExceptions = AssertionError.class)
+    void copiesTheRowsOfALostChildFromAFormerVoterOfAnIntactParent() {
+        fixture.splitShard(PARENT);
+        SimulatedMachine donor = findHolder(CHILD, SITE_C);
+        SimulatedDisk.Image image = donor.disk.createImage();
+        fixture.addNodes(2);
+        int grandchild = fixture.splitShard(CHILD);
+        List<SimulatedMachine> lostMachines = cluster.listMachines(machine ->
+                machine.equals(donor) || fixture.listHolders(grandchild).contains(machine));
+        if (fixture.listHolders(CHILD).stream().anyMatch(lostMachines::contains)) {
+            throw new IllegalStateException("lostMachines=" + lostMachines + " include a voter of the parent");
+        }
+        loseDisks(lostMachines);
+        donor.disk.restoreImage(image);
+        scenario.scheduler.runFor(20 * SECOND);
+
+        assertThat(fixture.recoverCluster().emptyShards()).doesNotContain(grandchild);
     }
 
     /** The donor's disk is from before an earlier recovery. */
