@@ -2,6 +2,7 @@ package wold.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class LedgerRows {
         var range = new KeyRange(
                 createKey(CHUNK_KEY_PREFIX, Math.max(0, segment.startOffset - CHUNK_WORDS + 1)),
                 createKey(CHUNK_KEY_PREFIX, segment.endOffset));
-        store.scan(range, false, Integer.MAX_VALUE, Integer.MAX_VALUE, rows -> {
+        scanRows(range, Integer.MAX_VALUE, Integer.MAX_VALUE, rows -> {
             var words = ByteBuffer.allocate(
                     rows.stream().mapToInt(row -> row.value().length).sum());
             for (Row row : rows) {
@@ -74,9 +75,8 @@ final class LedgerRows {
 
     void readOutcome(long offset, Consumer<byte[]> onRead) {
         byte[] key = createKey(OUTCOME_KEY_PREFIX, offset);
-        store.scan(
+        scanRows(
                 new KeyRange(key, KeyRange.getSuccessor(key)),
-                false,
                 1,
                 Integer.MAX_VALUE,
                 rows -> onRead.accept(rows.getFirst().value()));
@@ -97,11 +97,17 @@ final class LedgerRows {
         closed = true;
     }
 
-    private void loadRowsFrom(byte[] startKey, Consumer<Row> onRow, Runnable onLoaded) {
-        store.scan(new KeyRange(startKey, OUTCOME_KEY_PREFIX), false, Integer.MAX_VALUE, LOAD_BATCH_BYTES, rows -> {
-            if (closed) {
-                return;
+    /** Every read of the ledger uses it. {@code onRows} never runs after {@link #close}, which frees the segments and their words. */
+    private void scanRows(KeyRange range, int maxRows, int maxBytes, Consumer<List<Row>> onRows) {
+        store.scan(range, false, maxRows, maxBytes, rows -> {
+            if (!closed) {
+                onRows.accept(rows);
             }
+        });
+    }
+
+    private void loadRowsFrom(byte[] startKey, Consumer<Row> onRow, Runnable onLoaded) {
+        scanRows(new KeyRange(startKey, OUTCOME_KEY_PREFIX), Integer.MAX_VALUE, LOAD_BATCH_BYTES, rows -> {
             if (rows.isEmpty()) {
                 onLoaded.run();
             } else {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ class TokenLedgerTest {
     private TokenLedger ledger = createLedger();
     private int deletionCount;
     private int loadCount;
+    private Executor scanExecutor = Runnable::run;
 
     @Test
     void keepsATokenForTheWholeRetentionAndThenForgetsIt() {
@@ -342,6 +345,32 @@ class TokenLedgerTest {
         }
     }
 
+    /** The export waits for a spilled outcome, or for a segment that is only on disk. */
+    @ParameterizedTest
+    @CsvSource({"1,true", "3,true", "1,false", "3,false"})
+    void returnsNoBatchFromAnExportWhoseLedgerClosesDuringARead(int recordCount, boolean isSpilled) {
+        for (int index = 0; index < recordCount; index++) {
+            ledger.addRecord(
+                    new Digest(index, index),
+                    new Digest(3, 4),
+                    isSpilled ? new byte[100_000] : COMMITTED,
+                    RecordOrigin.createOrigin(1_800_000_000, 0));
+            ledger.advanceClock(ledger.getClockMillis() + 10_000);
+        }
+        ledger.advanceClock(ledger.getClockMillis() + (isSpilled ? 0 : RETENTION_MILLIS));
+        var pendingScans = new ArrayDeque<Runnable>();
+        scanExecutor = pendingScans::add;
+        List<byte[]> batches = new ArrayList<>();
+        new LedgerExport(ledger, (_, _) -> true).readRecords(1 << 20, batches::add);
+        assertThat(pendingScans).hasSize(1);
+
+        ledger.close();
+        pendingScans.removeFirst().run();
+
+        assertThat(pendingScans).isEmpty();
+        assertThat(batches).isEmpty();
+    }
+
     private static RecordOrigin drawOrigin(Random random, double signedProbability) {
         if (random.nextDouble() >= signedProbability) {
             return UNSIGNED;
@@ -390,11 +419,11 @@ class TokenLedgerTest {
                         return null;
                     }
                     var range = (KeyRange) arguments[0];
-                    ((Consumer<List<Row>>) arguments[4])
-                            .accept(rows.subMap(range.start(), range.end()).entrySet().stream()
-                                    .limit(arguments[3].equals(Integer.MAX_VALUE) ? (int) arguments[2] : 1)
-                                    .map(entry -> new Row(entry.getKey(), entry.getValue()))
-                                    .toList());
+                    List<Row> result = rows.subMap(range.start(), range.end()).entrySet().stream()
+                            .limit(arguments[3].equals(Integer.MAX_VALUE) ? (int) arguments[2] : 1)
+                            .map(entry -> new Row(entry.getKey(), entry.getValue()))
+                            .toList();
+                    scanExecutor.execute(() -> ((Consumer<List<Row>>) arguments[4]).accept(result));
                     return null;
                 });
         return new TokenLedger(pool, store, RETENTION_MILLIS);
