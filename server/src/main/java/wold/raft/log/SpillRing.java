@@ -1,5 +1,9 @@
 package wold.raft.log;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.crypto.RecordCipher;
@@ -55,12 +59,21 @@ public final class SpillRing {
         return extent.position() < endPosition - capacityBytes;
     }
 
-    /** Passes null if the bytes are lost or damaged. */
-    void readExtent(Extent extent, Consumer<byte @Nullable []> onRead) {
-        file.readBytes(
-                extent.position() % capacityBytes,
-                extent.length(),
-                bytes -> onRead.accept(cipher.openCopy(bytes, extent.number())));
+    /** Starts all reads at once. Passes the contents in the order of {@code extents}, or null if one is lost or damaged. */
+    void readExtents(List<Extent> extents, Consumer<@Nullable List<byte[]>> onRead) {
+        Map<Extent, Optional<byte[]>> contentByExtent = new HashMap<>();
+        for (Extent extent : extents) {
+            file.readBytes(extent.position() % capacityBytes, extent.length(), bytes -> {
+                contentByExtent.put(extent, Optional.ofNullable(cipher.openCopy(bytes, extent.number())));
+                if (contentByExtent.size() == extents.size()) {
+                    List<byte[]> contents = extents.stream()
+                            .map(contentByExtent::get)
+                            .flatMap(Optional::stream)
+                            .toList();
+                    onRead.accept(contents.size() == extents.size() ? contents : null);
+                }
+            });
+        }
     }
 
     /** Called once for each extent. */

@@ -1,5 +1,7 @@
 package wold.raft.log;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -102,29 +104,42 @@ public final class SpilledLog {
 
     /**
      * Reads the span that holds the entry after {@code previousIndex}, which is at least {@link #getBaseIndex} and
-     * below the log's base.
+     * below the log's base, and the following spans until their sizes reach {@code maxBytes}.
      *
-     * @param onRead receives the span as a log; or null if it is lost, and then all spans have been discarded
-     * @return the size of the span
+     * @param onRead receives the spans as one log; or null if one is lost, and then all spans have been discarded
+     * @return the size of the spans
      */
-    public int readSpan(long previousIndex, Consumer<@Nullable RaftLog> onRead) {
-        SpillRing.Extent extent = Objects.requireNonNull(spansByPreviousIndex.floorEntry(previousIndex))
-                .getValue()
-                .extent();
-        ring.readExtent(extent, bytes -> {
-            if (bytes == null) {
+    public int readSpans(long previousIndex, long maxBytes, Consumer<@Nullable RaftLog> onRead) {
+        long firstKey = Objects.requireNonNull(spansByPreviousIndex.floorKey(previousIndex));
+        List<SpillRing.Extent> extents = new ArrayList<>();
+        int byteCount = 0;
+        for (Span span : spansByPreviousIndex.tailMap(firstKey).values()) {
+            extents.add(span.extent());
+            byteCount += span.extent().length();
+            if (byteCount >= maxBytes) {
+                break;
+            }
+        }
+        ring.readExtents(extents, spans -> {
+            if (spans == null) {
                 discardSpans();
             }
-            onRead.accept(bytes == null ? null : decodeSpan(new ByteReader(bytes)));
+            onRead.accept(spans == null ? null : decodeSpans(spans));
         });
-        return extent.length();
+        return byteCount;
     }
 
-    private static RaftLog decodeSpan(ByteReader span) {
-        long previousIndex = span.readVarlong();
+    private static RaftLog decodeSpans(List<byte[]> spans) {
         var entries = new RaftLog();
-        entries.reset(span.readVarlong(), previousIndex);
-        entries.mergeRuns(previousIndex, span, 0);
+        for (int index = 0; index < spans.size(); index++) {
+            var span = new ByteReader(spans.get(index));
+            long previousIndex = span.readVarlong();
+            long previousTerm = span.readVarlong();
+            if (index == 0) {
+                entries.reset(previousTerm, previousIndex);
+            }
+            entries.mergeRuns(previousIndex, span, 0);
+        }
         return entries;
     }
 }

@@ -155,6 +155,11 @@ public final class Peer {
         return credit.hasCredit() && inFlightBytes < loop.settings.catchUpWindowBytes();
     }
 
+    /** Returns the bytes that one tick releases, or the free part of the window if that is smaller. */
+    long getMaxBurstBytes() {
+        return Math.min(credit.getTickBytes(), loop.settings.catchUpWindowBytes() - inFlightBytes);
+    }
+
     void acquireWindow(long byteCount) {
         inFlightBytes += byteCount;
         credit.chargeBytes(byteCount);

@@ -422,7 +422,7 @@ public final class Progress {
     private void readSpilledEntries() {
         mode = Mode.READING_SPILL;
         int readEpoch = epoch;
-        reservedBytes = group.spilledLog.readSpan(sentIndex, entries -> {
+        reservedBytes = group.spilledLog.readSpans(sentIndex, peer.getMaxBurstBytes(), entries -> {
             if (epoch != readEpoch) {
                 return;
             }

@@ -8,14 +8,20 @@ final class SendCredit {
     private static final long MAX_BURST_NANOS = WINDOW_RELEASE_NANOS / 4;
 
     private long creditBytes;
+    private long tickBytes;
     private long refillNanos;
 
     void refillCredit(long nowNanos, int windowBytes, long maxBytesPerSecond) {
         long elapsedNanos = Math.min(nowNanos - refillNanos, MAX_BURST_NANOS);
         refillNanos = nowNanos;
-        long tickBytes = Math.min(Math.ceilDiv(windowBytes * elapsedNanos, WINDOW_RELEASE_NANOS), (long)
+        tickBytes = Math.min(Math.ceilDiv(windowBytes * elapsedNanos, WINDOW_RELEASE_NANOS), (long)
                 (elapsedNanos / 1e9 * maxBytesPerSecond));
         creditBytes = Math.min(creditBytes + tickBytes, tickBytes);
+    }
+
+    /** Returns the bytes that the last tick released. */
+    long getTickBytes() {
+        return tickBytes;
     }
 
     boolean hasCredit() {
