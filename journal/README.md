@@ -413,7 +413,6 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [example-skips-unwritten-output](bugs/example-skips-unwritten-output.md): A stream position was saved beyond the stored output.
 - [export-errors-omit-cause](bugs/export-errors-omit-cause.md): Irregular exports were refused without their cause.
 - [f13-purge-omits-outdated-replicas](bugs/f13-purge-omits-outdated-replicas.md): F13: a purge did not name the copies that it cannot reach.
-- [failing-seeds-of-0.5.0](bugs/failing-seeds-of-0.5.0.md): Three seeds end a node or time out.
 - [flink-abandons-expired-shard](bugs/flink-abandons-expired-shard.md): Flink stopped reading a shard whose position had expired.
 - [full-access-log-leaks-descriptors](bugs/full-access-log-leaks-descriptors.md): A full disk under the access log leaked file descriptors.
 - [full-disk-restart-drops-stream-records](bugs/full-disk-restart-drops-stream-records.md): New stream records expired at once after full disks and a restart.

@@ -3,7 +3,8 @@
 **Open for crashes. Found by** the tester of [the rebuild](reboot-during-replacement.md), by reading, and reproduced on the simulated network.
 
 **Symptom.** While a is absent, a replica moves from c to e, as after `add-node` or `remove-node`. If b, c or e reboots during the exchange, that shard waits for a.
-With round trips of 80 ms, a crash of b or c does so during 0.3 to 1.0 s of the move. A crash of e does until it has pinned itself, which takes over 5 s if it [shared no shard with a](move-target-pins-late.md).
+With round trips of 80 ms, a crash of b, c or e does so during 0.3 to 1.0 s of the move, since e [inherits the duration of the outage](moves-restart-the-outage-timer.md).
+The moves after a split are automatic, so a simulator seed can cut the power in that interval.
 
 **Cause.** The only quorum is {b, c}, then {b, c, e}, then {b, e}. The first pin must end before the second step can commit, and the last can start only after it.
 

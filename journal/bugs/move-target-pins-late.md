@@ -17,5 +17,4 @@ The replica still needs 5 s of absence and every partner's agreement, and no saf
 
 **Cost.** If the target's partner crashes and the absent site returns, the shard waits for that partner from 5 s after the move on, like any other pinned shard.
 
-**Open.** If both remaining replicas move to such nodes, neither has a pinned partner, and they pin 30 s after the first move began.
-`RebootInReplacementTest.commitsAfterACrashAfterMovesInBothOtherSites` is expected to fail. A fix must pass the start of the outage to the targets, in a message or a log entry.
+[Moves of both remaining replicas](moves-restart-the-outage-timer.md) leave no pinned partner, and needed another fix.

@@ -50,6 +50,8 @@ final class MessageDispatcher {
             case RaftMessage.ResetReply reply -> group.lifecycle.handleResetReply(senderId, reply);
             case RaftMessage.PinQuery query -> group.quorumPin.handleQuery(senderId, query);
             case RaftMessage.PinReply reply -> group.quorumPin.handleReply(senderId, reply);
+            case RaftMessage.AbsenceNotice(int nodeId, long absenceNanos) ->
+                group.quorumPin.handleAbsenceNotice(nodeId, absenceNanos);
             case RaftMessage.Removal removal -> group.lifecycle.handleRemoval(removal);
             case RaftMessage.SnapshotChunk chunk -> group.follower.handleSnapshotChunk(senderId, chunk);
             case RaftMessage.SnapshotQuery query -> group.follower.handleSnapshotQuery(senderId, query);

@@ -491,7 +491,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
             Peer peer = loop.peers.get(index);
             Peer.Change change = peer.pollChange();
             if (peer.isSuspected() && peer.isInUse()) {
-                loop.maxSuspicionNanos = Math.max(loop.maxSuspicionNanos, peer.getStableNanos());
+                loop.maxSuspicionNanos = Math.max(loop.maxSuspicionNanos, peer.getAbsenceNanos());
             }
             if (change != Peer.Change.NONE) {
                 groups.forEach(group -> group.onPeerChanged(peer, change));

@@ -42,6 +42,7 @@ public sealed interface RaftMessage {
     int BACKLOG_REFUSAL = 34;
     int PIN_QUERY = 35;
     int PIN_REPLY = 36;
+    int ABSENCE_NOTICE = 37;
 
     /** Flag of an acknowledgement: it counts in no quorum. */
     int RECOVERING_FLAG = 1;
@@ -389,6 +390,19 @@ public sealed interface RaftMessage {
         }
     }
 
+    /** Tells a new member that the sender has not reached the voter {@code nodeId} for {@code absenceNanos}. */
+    record AbsenceNotice(int nodeId, long absenceNanos) implements RaftMessage {
+        @Override
+        public int getType() {
+            return ABSENCE_NOTICE;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(nodeId).writeVarint(absenceNanos);
+        }
+    }
+
     /** The sender's durable state. {@code nodeIds} is empty if it has no pin, or releases it. */
     record PinReply(
             long nonce,
@@ -474,6 +488,7 @@ public sealed interface RaftMessage {
                         body.readVarlong(),
                         body.readVarlong(),
                         body.readLong());
+            case ABSENCE_NOTICE -> new AbsenceNotice(body.readVarint(), body.readVarlong());
             case TERM_NOTICE -> new TermNotice(body.readVarlong());
             case EPOCH_NOTICE -> new EpochNotice(body.readVarlong(), DiskEpoch.readEpochs(body));
             case RESET_QUERY -> new ResetQuery(body.readLong());

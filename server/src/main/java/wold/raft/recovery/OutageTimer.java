@@ -28,7 +28,7 @@ final class OutageTimer {
         if (!remainingIds.isEmpty() && loop.placement.isVersion5Active()) {
             long absenceMillis = NANOSECONDS.toMillis(group.getConfiguration().voters().stream()
                     .filter(id -> !remainingIds.contains(id))
-                    .mapToLong(id -> loop.getPeer(id).getStableNanos())
+                    .mapToLong(id -> loop.getPeer(id).getAbsenceNanos())
                     .min()
                     .orElse(0));
             group.storage.writeOutage(

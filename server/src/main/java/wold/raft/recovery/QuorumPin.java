@@ -272,6 +272,16 @@ public final class QuorumPin {
         if (queriedIds.contains(senderId)) {
             invalidateVouchingReplies();
         }
+        if (!group.getConfiguration().isVoter(senderId) && loop.placement.isVersion5Active()) {
+            sendAbsenceNotices(senderId);
+        }
+    }
+
+    /** The target of a move continues the measurement of an absence, so that moves do not postpone the pin. */
+    public void handleAbsenceNotice(int nodeId, long absenceNanos) {
+        if (nodeId != loop.nodeId) {
+            loop.getPeer(nodeId).inheritAbsence(absenceNanos);
+        }
     }
 
     public void discardPin() {
@@ -296,6 +306,17 @@ public final class QuorumPin {
             }
         }
         loop.reachFaultPoint("raft.afterPin");
+    }
+
+    private void sendAbsenceNotices(int learnerId) {
+        for (int nodeId : group.getConfiguration().voters()) {
+            if (isSuspected(nodeId)) {
+                // After a restart, only the pin shows the duration of the absence.
+                long minNanos = group.isOutsidePin(nodeId) && !isStopping() ? getTimeoutNanos(loop.settings) : 0;
+                long absenceNanos = Math.max(minNanos, loop.getPeer(nodeId).getAbsenceNanos());
+                group.sendMessage(learnerId, new RaftMessage.AbsenceNotice(nodeId, absenceNanos));
+            }
+        }
     }
 
     /** Returns a term in which the message proves that a leader was elected, or 0. */

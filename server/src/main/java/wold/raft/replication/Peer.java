@@ -28,6 +28,9 @@ public final class Peer {
     private long incarnationNanos;
     private long useNanos;
     private long monitoringStartNanos;
+    /** For how long another member had not reached the peer at {@code monitoringStartNanos}, or 0. */
+    private long inheritedAbsenceNanos;
+
     private long quorumExpiryNanos;
     private long stampNanos;
     private long inFlightBytes;
@@ -55,6 +58,7 @@ public final class Peer {
     public void recordUse() {
         if (!isInUse()) {
             monitoringStartNanos = loop.nowNanos;
+            inheritedAbsenceNanos = 0;
         }
         useNanos = loop.nowNanos;
     }
@@ -119,6 +123,7 @@ public final class Peer {
         }
         if (change != Change.NONE) {
             changeNanos = loop.nowNanos;
+            inheritedAbsenceNanos = isSuspected ? inheritedAbsenceNanos : 0;
         }
         return change;
     }
@@ -128,7 +133,19 @@ public final class Peer {
     }
 
     public boolean isAbsentFor(long minNanos) {
-        return isSuspected && getStableNanos() >= minNanos;
+        return isSuspected && getAbsenceNanos() >= minNanos;
+    }
+
+    /** Returns the duration of a suspected peer's absence, including the part that {@link #inheritAbsence} has added. */
+    public long getAbsenceNanos() {
+        return inheritedAbsenceNanos > 0 && isAbsentSinceMonitoringStart()
+                ? inheritedAbsenceNanos + (loop.nowNanos - monitoringStartNanos)
+                : getStableNanos();
+    }
+
+    /** Records that another member has not reached the peer for {@code absenceNanos}. It counts only while {@link #isAbsentSinceMonitoringStart}. */
+    public void inheritAbsence(long absenceNanos) {
+        inheritedAbsenceNanos = Math.max(inheritedAbsenceNanos, absenceNanos - (loop.nowNanos - monitoringStartNanos));
     }
 
     /** Returns whether the absence may have begun before this loop monitored the peer. Its detection takes under an election timeout. */

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -21,6 +22,7 @@ import wold.raft.TestNode;
 class RebootInReplacementTest extends OutageFixture {
     private static final int[] REPLACEMENT_VOTERS = {2, 3, 4};
     private static final int[] OTHER_SITE_VOTERS = {1, 2, 6};
+    private static final int[] BOTH_SITES_VOTERS = {1, 5, 6};
     private static final int EARLY_MILLIS = 2_000;
 
     /** The move takes about 0.8 s, and no step is shorter than the round trip of 80 ms. */
@@ -133,20 +135,46 @@ class RebootInReplacementTest extends OutageFixture {
         assertCommit();
     }
 
+    /** The crash is at least 32 s into the outage, but neither target has monitored node 1 for 30 s. */
+    @ParameterizedTest
+    @CsvSource({"32000,12000,5", "32000,12000,6", "32000,4000,5", "32000,4000,6", "20000,12000,5", "20000,12000,6"})
+    void commitsAfterACrashAfterMovesInBothOtherSites(int outageMillis, int delayMillis, int nodeId) {
+        moveBothRemainingReplicas(outageMillis, delayMillis);
+        rebootNode(nodeId);
+        assertCommit();
+    }
+
+    /** Only its stored pin tells each source that the outage has lasted 30 s. */
     @Test
-    @ExpectedToFail(
-            value = "Neither target has monitored node 1 for 30 s, and no remaining voter has a pin",
-            withExceptions = AssertionError.class)
-    void commitsAfterACrashAfterMovesInBothOtherSites() {
+    void commitsAfterACrashAfterMovesFromRestartedNodes() {
         cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
-        startMove(new int[] {1, 5, 6}, PIN_MILLIS, 0);
-        cluster.runFor(12_000);
-        if (!getGroup(6).getConfiguration().voters().equals(List.of(1, 5, 6))) {
-            throw new IllegalStateException(
-                    "the moves have not ended: " + getGroup(6).getConfiguration());
+        startOutage();
+        for (int nodeId : List.of(2, 3)) {
+            cluster.getNode(nodeId).crash();
+            cluster.getNode(nodeId).start();
+            cluster.runFor(3_000);
         }
+        cluster.desiredVoters = BOTH_SITES_VOTERS;
+        cluster.runFor(12_000);
+        assertThat(getGroup(6).getConfiguration().voters()).containsExactly(1, 5, 6);
         rebootNode(6);
         assertCommit();
+    }
+
+    @Test
+    void pinsNothingAfterMovesInAShortOutage() {
+        moveBothRemainingReplicas(10_000, 18_000);
+        assertThat(List.of(5, 6)).noneMatch(nodeId -> getGroup(nodeId).storage.isPinned());
+    }
+
+    @Test
+    void measuresASecondOutageAfterMovesFromItsOwnStart() {
+        moveBothRemainingReplicas(PIN_MILLIS, 3_000);
+        cluster.getNode(1).start();
+        cluster.runFor(1_000);
+        cluster.getNode(1).crash();
+        cluster.runFor(2_000);
+        assertThat(List.of(5, 6)).noneMatch(nodeId -> getGroup(nodeId).storage.isPinned());
     }
 
     @Test
@@ -227,6 +255,13 @@ class RebootInReplacementTest extends OutageFixture {
         return IntStream.rangeClosed(0, 14)
                 .boxed()
                 .flatMap(step -> Stream.of(nodeIds).map(nodeId -> Arguments.of(nodeId, 70 * step)));
+    }
+
+    private void moveBothRemainingReplicas(int outageMillis, int delayMillis) {
+        cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
+        startMove(BOTH_SITES_VOTERS, outageMillis, 0);
+        cluster.runFor(delayMillis);
+        assertThat(getGroup(6).getConfiguration().voters()).containsExactly(1, 5, 6);
     }
 
     private void rebootAfterMoveInShutdown(int[] desiredVoters, int nodeId, int delayMillis) {
