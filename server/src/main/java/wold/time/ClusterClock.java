@@ -33,6 +33,9 @@ public final class ClusterClock {
     /** The earliest synchronized time of any process that this one has heard of, directly or not. */
     private final AtomicLong startMillis = new AtomicLong(Long.MAX_VALUE);
 
+    /** The monotonic time at which {@link #isSynchronized} became true. */
+    private final AtomicLong firstSynchronizationNanos = new AtomicLong(Long.MAX_VALUE);
+
     public ClusterClock(Clock clock) {
         this.clock = clock;
         offsetMillis = new AtomicLong(-clock.getNanos() / 1_000_000);
@@ -72,6 +75,12 @@ public final class ClusterClock {
         return isSynchronized;
     }
 
+    /** Returns the monotonic time for which this clock has been synchronized. It never decreases. */
+    public long getSynchronizedNanos() {
+        long sinceNanos = firstSynchronizationNanos.get();
+        return sinceNanos == Long.MAX_VALUE ? 0 : clock.getNanos() - sinceNanos;
+    }
+
     /**
      * Returns whether this clock can tell the age of {@code stampMillis}. Cluster time can have stood still, while ledgers aged,
      * from a restart of all running nodes until they have the time of every machine that was suspended.
@@ -97,6 +106,7 @@ public final class ClusterClock {
         }
         offsetMillis.accumulateAndGet(millis - clock.getNanos() / 1_000_000 - 1, Math::max);
         if (isSourceSynchronized && !isSynchronized) {
+            firstSynchronizationNanos.accumulateAndGet(clock.getNanos(), Math::min);
             isSynchronized = true;
         }
     }

@@ -46,7 +46,7 @@ public final class PredictionHolds {
             holds = holds == null ? new PredictionHolds() : holds;
             leader.predictionHolds = holds;
             holds.staleVotesByKeyHash.putLast(
-                    Arrays.hashCode(action.key()), new StaleVote(leader.getClockMillis() + STALE_VOTE_EXPIRY_MILLIS));
+                    Arrays.hashCode(action.key()), new StaleVote(leader.getTermMillis() + STALE_VOTE_EXPIRY_MILLIS));
         }
     }
 
@@ -54,7 +54,7 @@ public final class PredictionHolds {
     public static void recordPrediction(ShardLeader leader, byte[] key) {
         StaleVote vote = findStaleVote(leader, key);
         if (vote != null && vote.holdEndMillis == 0) {
-            vote.holdEndMillis = leader.getClockMillis() + MAX_HOLD_MILLIS;
+            vote.holdEndMillis = leader.getTermMillis() + MAX_HOLD_MILLIS;
         }
     }
 
@@ -62,7 +62,7 @@ public final class PredictionHolds {
     static void recordSizeReport(ShardLeader leader, Operation action) {
         StaleVote vote = findStaleVote(leader, action.key());
         if (vote != null && vote.holdEndMillis != 0 && action.entryDigest() != 0) {
-            vote.holdEndMillis = leader.getClockMillis() + 2 * MAX_HOLD_MILLIS;
+            vote.holdEndMillis = leader.getTermMillis() + 2 * MAX_HOLD_MILLIS;
         }
     }
 
@@ -70,7 +70,7 @@ public final class PredictionHolds {
     static boolean delaysOperation(ShardLeader leader, Operation operation) {
         StaleVote vote = findStaleVote(leader, operation.key());
         return vote != null
-                && leader.getClockMillis() < vote.holdEndMillis
+                && leader.getTermMillis() < vote.holdEndMillis
                 && operation.entryDigest() == 0
                 && WritePrograms.isWrite(operation.program());
     }
@@ -84,7 +84,7 @@ public final class PredictionHolds {
     private static @Nullable PredictionHolds findHolds(ShardLeader leader) {
         PredictionHolds holds = leader.predictionHolds;
         while (holds != null && !holds.staleVotesByKeyHash.isEmpty()) {
-            if (holds.staleVotesByKeyHash.firstEntry().getValue().expiryMillis > leader.getClockMillis()) {
+            if (holds.staleVotesByKeyHash.firstEntry().getValue().expiryMillis > leader.getTermMillis()) {
                 return holds;
             }
             holds.staleVotesByKeyHash.pollFirstEntry();

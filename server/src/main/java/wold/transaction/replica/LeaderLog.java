@@ -10,6 +10,7 @@ import wold.routing.Router;
 import wold.runtime.ByteBudget;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
+import wold.time.ClusterClock;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Caller;
@@ -58,7 +59,9 @@ public abstract class LeaderLog {
     private final Admission admission;
     private final RequestMemory memory;
     private final MessageSender sender;
+    private final ClusterClock clusterClock;
     private final long clockOriginMillis;
+    private final long startSynchronizedNanos;
     private final long startNanos;
     private @Nullable Waiter firstCommitWaiter;
     private @Nullable Waiter lastCommitWaiter;
@@ -77,6 +80,7 @@ public abstract class LeaderLog {
             Admission admission,
             RequestMemory memory,
             MessageSender sender,
+            ClusterClock clusterClock,
             long shardClockMillis) {
         this.context = context;
         this.router = router;
@@ -86,7 +90,9 @@ public abstract class LeaderLog {
         this.replica = replica;
         shard = replica.getShard();
         term = replica.getTerm();
+        this.clusterClock = clusterClock;
         clockOriginMillis = shardClockMillis;
+        startSynchronizedNanos = clusterClock.getSynchronizedNanos();
         startNanos = context.clock().getNanos();
     }
 
@@ -108,9 +114,17 @@ public abstract class LeaderLog {
         return admission.lacksReserve(replica);
     }
 
-    /** Returns the shard's clock. It stood still between the previous leader's last entry and this term. */
+    /**
+     * Returns the shard's clock. It stood still between the previous leader's last entry and this term. It also stands still until
+     * cluster time is synchronized, because the ledger must not age by time that a later leader's cluster time omits.
+     */
     public long getClockMillis() {
-        return clockOriginMillis + (context.clock().getNanos() - startNanos) / 1_000_000;
+        return clockOriginMillis + (clusterClock.getSynchronizedNanos() - startSynchronizedNanos) / 1_000_000;
+    }
+
+    /** Returns the monotonic time since this term began. */
+    public long getTermMillis() {
+        return (context.clock().getNanos() - startNanos) / 1_000_000;
     }
 
     public long appendCommand(Command command, boolean urgent) {

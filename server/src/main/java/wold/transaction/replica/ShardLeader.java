@@ -127,6 +127,7 @@ public final class ShardLeader extends LeaderLog {
                 admission,
                 memory,
                 sender,
+                clusterClock,
                 state.getLedger().getClockMillis());
         this.state = state;
         this.hooks = hooks;

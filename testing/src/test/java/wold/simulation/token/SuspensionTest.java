@@ -83,6 +83,38 @@ class SuspensionTest {
         assertAppliedOnceAfterResume(write);
     }
 
+    /** No peer advances the gateway's time, so only the ledger can show that the request has waited. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesRequestOnceIfTheResumedGatewaySucceedsUnsynchronizedLeaders(boolean isPlain) {
+        scheduler.runFor(2 * SUSPENSION_NANOS);
+        Write write = isPlain ? scenario.createPlainWrite(key) : scenario.createTransaction(key);
+        scenario.cluster.network.addFilter((_, _, type, address) ->
+                address == scenario.cluster.settings.shardCount() && Scenario.isRaftMessage(type)
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : SimulatedNetwork.MessageFilter.PASS);
+        long resumeNanos = scheduler.getNanos() + SUSPENSION_NANOS;
+        // Only the transmission at 1.2 s after the resume arrives, when site a leads again.
+        scenario.cluster.network.addFilter((sender, _, type, _) -> type != Scenario.CALL || sender.site != SITE_A
+                ? SimulatedNetwork.MessageFilter.PASS
+                : scheduler.getNanos() < resumeNanos + SECOND
+                        ? SimulatedNetwork.MessageFilter.DROP
+                        : 200 * MILLISECOND);
+        SimulatedProcess gateway = scenario.cluster.listSite(SITE_A).getLast().getProcess();
+        var results = new ArrayList<Result>();
+        scenario.client.sendWrite(gateway.loops.getFirst(), write, results::add);
+        scheduler.runFor(5 * MILLISECOND);
+        suspendSite(SITE_A);
+        scenario.cluster
+                .listMachines(machine -> machine.site != SITE_A)
+                .forEach(machine -> machine.killProcess(SECOND));
+        scenario.commitWrite(SITE_B, write);
+        scheduler.runFor(resumeNanos + 3 * SECOND - scheduler.getNanos());
+        scenario.assertApplied(key, write);
+        assertThat(results).singleElement().isInstanceOf(isPlain ? Result.Written.class : Result.Committed.class);
+        scenario.finishScenario();
+    }
+
     @Test
     void appliesRequestOnceIfTheMetadataGroupWasDownBeforeTheRestart() {
         Runnable repairGroup = scenario.cluster.network.addFilter((_, _, type, address) ->
