@@ -352,7 +352,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void checkRunning(ClusterFile.Node node) {
+    void checkRunning(ClusterFile.Node node) {
         if (!getProcess(node).isRunning()) {
             List<String> lines =
                     PrivateFiles.readText(getLogFile(node.name())).lines().toList();

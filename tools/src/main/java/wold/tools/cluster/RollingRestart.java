@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -103,17 +104,21 @@ public final class RollingRestart {
         }
         // A report can be 50 ms old.
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-        if (!Polling.waitUntil(timeout, POLL_INTERVAL, () -> pollRestart(node))) {
+        var isLaunched = new AtomicBoolean();
+        if (!Polling.waitUntil(timeout, POLL_INTERVAL, () -> pollRestart(node, isLaunched))) {
             throw new CommandException("node " + node.name() + " has not returned after " + timeout.toSeconds()
                     + " s; read its log, and check that a supervisor starts it after exit status 75");
         }
     }
 
-    private boolean pollRestart(ClusterFile.Node node) {
+    private boolean pollRestart(ClusterFile.Node node, AtomicBoolean isLaunched) {
         if (LocalCluster.isLocal(directory)) {
             LocalCluster cluster = LocalCluster.open(directory.getPath());
-            if (!cluster.isRunning(node.name())) {
-                cluster.startNode(node.name());
+            if (isLaunched.get()) {
+                cluster.checkRunning(cluster.getClusterFile().getNode(node.name()));
+            } else if (!cluster.isRunning(node.name())) {
+                cluster.launchNode(node.name(), false);
+                isLaunched.set(true);
             }
         }
         NodeReport report = ClusterStatus.fetchNode(client, node).report();

@@ -2,8 +2,10 @@ package wold.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +68,23 @@ class RollingRestartTest {
                     .hasMessageContaining("does not have StartMillis");
             assertThatThrownBy(() -> client.sendOperation(leader, "RestartNode", Map.of(), JsonNode.class))
                     .hasMessageContaining("the integer StartMillis");
+        }
+    }
+
+    /** The node returns on a port that cluster.json does not name. */
+    @Test
+    void limitsTheWaitForALocalNodeToItsTimeout(@TempDir Path directory) throws IOException {
+        int basePort = FreePorts.findRange(7);
+        try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterTest.OPTIONS.withBasePort(basePort));
+                var client = new AdminClient(cluster.getClusterFile())) {
+            Path configFile = cluster.getConfigFile("c0");
+            Files.writeString(
+                    configFile,
+                    Files.readString(configFile).replaceFirst("(endpoint = \"[^\"]*:)[0-9]+", "$1" + (basePort + 6)));
+            var restart = new RollingRestart(new ClusterDirectory(directory), client, Duration.ofSeconds(15));
+
+            assertThatThrownBy(() -> assertTimeoutPreemptively(Duration.ofSeconds(90), () -> restart.restartNodes(25, _ -> {})))
+                    .hasMessageContaining("node c0 has not returned after 15 s");
         }
     }
 
