@@ -101,8 +101,6 @@ No tester has tried 920e1e54, 47b765a1, or the corrections after e95a8899.
 ## Leads
 
 - A `stream read` that starts while the nodes have different values of `account_id` once failed with an error about its ARN.
-- A local `cluster restart` once waited over 200 s despite `--timeout-seconds 20`, probably for an outdated endpoint in `cluster.json`.
-- A disk that is emptied during a node's first key rotation may go unnoticed by `purge`.
 - Moving all files of the access log away before a reboot may suppress its `gap` line.
 - A pause together with a failed link may make the target of a move pin its quorum early.
 - `transaction cancel` ignores a deleted idempotency table, so its key might apply after an undeletion. `transaction describe` fails if a table is deleted while it lists them.

@@ -112,6 +112,11 @@ public final class Node implements AutoCloseable {
         return storage.getKeyRotation();
     }
 
+    /** Is constant for the life of the process, so any thread may call it. */
+    public long getDiskIdentity() {
+        return storage.getLoopStorage(0).getDiskIdentity();
+    }
+
     /** Returns the receiver of inbound frames. */
     public Transport getTransport() {
         return transport;

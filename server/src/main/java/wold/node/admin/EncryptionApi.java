@@ -87,6 +87,7 @@ public final class EncryptionApi {
         int minQuarantinedCount = node.getKeyRotation().hasQuarantinedState() ? 1 : 0;
         return new EncryptionReport(
                 config.identity().self().id(),
+                node.getDiskIdentity(),
                 node.getKeyRotation().getStatus(),
                 Math.max(
                         minQuarantinedCount,

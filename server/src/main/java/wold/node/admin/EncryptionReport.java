@@ -4,9 +4,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.storage.KeyRotation;
 
-/** The response of {@code DescribeEncryption}: a node's keys, and what else can hold plaintext or a deleted item. */
+/**
+ * The response of {@code DescribeEncryption}: a node's keys, and what else can hold plaintext or a deleted item.
+ *
+ * @param diskIdentity changes if the disk was emptied or may be an old copy; null before release 0.5.0
+ */
 public record EncryptionReport(
         int nodeId,
+        @Nullable Long diskIdentity,
         KeyRotation.Status keys,
         int quarantinedStateCount,
         List<String> deletedTables,

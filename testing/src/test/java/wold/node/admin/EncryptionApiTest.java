@@ -1,6 +1,7 @@
 package wold.node.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
 import java.nio.file.Path;
@@ -43,6 +44,18 @@ class EncryptionApiTest {
 
         node.getKeyRotation().setHasQuarantinedState(false);
         assertThat(createReport(machine).quarantinedStateCount()).isZero();
+    }
+
+    @Test
+    void reportsAnotherIdentityForAnEmptiedDisk() {
+        Long identity = createReport(machine).diskIdentity();
+        machine.killProcess(MILLISECOND);
+        scenario.scheduler.runFor(5 * SECOND);
+        assertThat(createReport(machine).diskIdentity()).isNotNull().isEqualTo(identity);
+
+        var _ = machine.unmountDisk(true, MILLISECOND);
+        scenario.scheduler.runFor(5 * SECOND);
+        assertThat(createReport(machine).diskIdentity()).isNotEqualTo(identity);
     }
 
     /** The node gets the cluster map, but no Raft message, and so not the removal of its replica. */

@@ -158,7 +158,7 @@ final class ClusterKeys implements AutoCloseable {
                     .keys()
                     .nextKeyVersion();
             EncryptionReport report = fetchReport(node);
-            // Only an emptied disk lowers the version.
+            // Release 0.4.0 reports no diskIdentity, but an emptied disk lowers the version after a first rotation.
             if (report.keys().nextKeyVersion() < version) {
                 throw new MembersChangedException();
             }
@@ -192,7 +192,10 @@ final class ClusterKeys implements AutoCloseable {
             throw new CommandException(
                     "endpoint=" + node.endpoint() + " reaches nodeId=" + report.nodeId() + ", expected " + node.id());
         }
-        reportByName.put(node.name(), report);
+        EncryptionReport previous = reportByName.put(node.name(), report);
+        if (previous != null && !Objects.equals(previous.diskIdentity(), report.diskIdentity())) {
+            throw new MembersChangedException();
+        }
         return report;
     }
 

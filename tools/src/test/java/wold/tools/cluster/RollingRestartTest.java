@@ -83,7 +83,8 @@ class RollingRestartTest {
                     Files.readString(configFile).replaceFirst("(endpoint = \"[^\"]*:)[0-9]+", "$1" + (basePort + 6)));
             var restart = new RollingRestart(new ClusterDirectory(directory), client, Duration.ofSeconds(15));
 
-            assertThatThrownBy(() -> assertTimeoutPreemptively(Duration.ofSeconds(90), () -> restart.restartNodes(25, _ -> {})))
+            assertThatThrownBy(() ->
+                            assertTimeoutPreemptively(Duration.ofSeconds(90), () -> restart.restartNodes(25, _ -> {})))
                     .hasMessageContaining("node c0 has not returned after 15 s");
         }
     }

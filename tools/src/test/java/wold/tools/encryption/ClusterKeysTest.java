@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -53,6 +54,29 @@ class ClusterKeysTest {
         });
 
         assertThat(rewrittenVersion).hasValue(1);
+    }
+
+    /** Both disks have key version 1 until they get a request. The second needs three reports to catch up. */
+    @Test
+    void startsAgainAfterANodeHasLostItsDiskBeforeItsFirstRotation() throws IOException {
+        var reportCount = new AtomicInteger();
+        List<Integer> reportCountsAtRotation = new CopyOnWriteArrayList<>();
+
+        runPurge(() -> List.of(1), (nodeId, body) -> {
+            if (body.contains("MinKeyVersion")) {
+                reportCountsAtRotation.add(reportCount.get());
+                return "{}";
+            }
+            int count = reportCount.incrementAndGet();
+            int version = 1 + reportCountsAtRotation.size();
+            return formatReport(nodeId, version + 1, version)
+                    .replace(
+                            "'Replicas':[]",
+                            "'DiskIdentity':%d,'Replicas':[{'Shard':0,'LastIndex':9,'FinishedIndex':%d,'TokenOutcomeCount':0,'HasBackupSnapshot':false}]"
+                                    .formatted(count <= 2 ? 100 : 200, count <= 2 || count > 5 ? 9 : -1));
+        });
+
+        assertThat(reportCountsAtRotation).singleElement().matches(count -> count > 5);
     }
 
     @Test
