@@ -4,10 +4,14 @@
 
 **Symptom.** A 16 MB request with 1.6 million escaped names of null members blocked a loop for 2.2 s.
 
-**Cause.** Null members were skipped without a limit, and twice in an invalid request.
+**Cause.** Each such name started a Jackson parser, twice in an invalid request, and no size limit counts null members.
 
-**Fix.** A request may have 4,000 of them.
+**Fix.** The name of a null member must be ASCII without escape sequences, as that of every parameter is. Skipping it allocates nothing.
+
+**Failed attempts.**
+- A limit of 4,000 null members [refused valid requests](null-limit-refuses-resend.md).
+- Skipping the names without decoding them accepted invalid JSON, which `JsonFuzzTest` reported.
 
 **Test.** The case `NULL_MEMBERS` of `ExpandingRequestTest` failed before.
 
-**Cost.** None.
+**Cost.** A client that escapes the letters of a parameter's name cannot send that parameter as null.

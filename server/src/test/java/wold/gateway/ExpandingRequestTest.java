@@ -75,6 +75,17 @@ class ExpandingRequestTest {
     }
 
     @Test
+    void acceptsTheNullMembersOfManyAttributeValues() {
+        String attributes = joinElements(
+                2000, index -> "'a" + index + "':{'B':null,'BOOL':null,'L':null,'M':null,'S':'x','SS':null}");
+
+        GatewayFixture.Reply reply =
+                fixture.call("PutItem", "{'TableName':'accounts','Item':{'member_id':{'S':'m'}," + attributes + "}}");
+
+        assertThat(reply.getText()).isEqualTo("{}");
+    }
+
+    @Test
     void chargesWhatWaitingReadsRetain() throws IOException {
         assertChargeCoversHeap("GetItem", 600, index -> "{" + KEY + "," + formatProjection(index) + "}");
     }

@@ -34,9 +34,6 @@ public final class JsonReader {
     /** So many distinct elements exceed every size limit. It bounds the memory for sorting them. */
     private static final int MAX_SET_ELEMENTS = MAX_SUBSTITUTION_BYTES / 2;
 
-    /** Exceeds the members of the largest transaction. */
-    private static final int MAX_NULL_MEMBER_COUNT = 4_000;
-
     private static final byte[] NULL = "null".getBytes(ISO_8859_1);
     private static final byte[] TRUE = "true".getBytes(ISO_8859_1);
     private static final byte[] FALSE = "false".getBytes(ISO_8859_1);
@@ -50,7 +47,6 @@ public final class JsonReader {
     private final Violations violations = new Violations();
     private final JsonPattern.@Nullable Recorder recorder;
     private String memberName = "";
-    private int nullMemberCount;
 
     /** Whether the next byte opens the object or array that the caller is about to iterate. */
     private boolean atContainerStart;
@@ -74,7 +70,6 @@ public final class JsonReader {
     public void open(byte[] body, int length) {
         scanner.reset(body, length);
         memberName = "the request body";
-        nullMemberCount = 0;
         beginObject();
     }
 
@@ -159,13 +154,17 @@ public final class JsonReader {
 
     /** Moves to the value of the next member that is not null and returns its name, or null after the last one. */
     public @Nullable String nextMember() {
-        for (String name; (name = nextName()) != null; ) {
+        while (nextEntry('{', '}')) {
+            String decodedName = scanString(STRING_TOO_LARGE);
+            skipColon();
             if (!scanner.accept(NULL)) {
-                return name;
+                memberName = decodedName == null ? scanner.lookUpSymbol() : decodedName;
+                return memberName;
             }
-            if (++nullMemberCount > MAX_NULL_MEMBER_COUNT) {
+            // Decoding is slow, and no size limit bounds null members. A count would miss those in patterns.
+            if (decodedName != null) {
                 throw new ValidationException(
-                        "The request has over " + MAX_NULL_MEMBER_COUNT + " members that are null");
+                        "The name of a member that is null must be ASCII without escape sequences");
             }
         }
         return null;
@@ -352,15 +351,6 @@ public final class JsonReader {
             return false;
         }
         throw scanner.createError("expected ',' or '" + closer + "'");
-    }
-
-    private @Nullable String nextName() {
-        if (!nextEntry('{', '}')) {
-            return null;
-        }
-        memberName = readSymbol();
-        skipColon();
-        return memberName;
     }
 
     private void skipColon() {
