@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -99,8 +100,23 @@ record RestartCheck(Node node, NodeConfig runningConfig, Clock clock) {
                 || overlapsAddress(address, runningConfig.peerListenAddress());
         try (var socket = new ServerSocket()) {
             socket.bind(isOwnPort ? new InetSocketAddress(address.getHostString(), 0) : address);
+            if (isOwnPort && address.getAddress().isAnyLocalAddress()) {
+                checkWildcardPort(address.getPort());
+            }
         } catch (IOException exception) {
             throw new StartupException("cannot listen on " + address + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** A trial bind would fail on this process's own socket, so the kernel's list must show that no other address has the port. */
+    private void checkWildcardPort(int port) throws IOException {
+        List<InetSocketAddress> ownAddresses = Stream.of(
+                        runningConfig.clientListenAddress(), runningConfig.peerListenAddress())
+                .filter(address -> address.getPort() == port)
+                .toList();
+        if (ownAddresses.stream().noneMatch(address -> address.getAddress().isAnyLocalAddress())
+                && ListeningSockets.countAddresses(port) > ownAddresses.size()) {
+            throw new BindException("another program listens on port=" + port + " of another address");
         }
     }
 

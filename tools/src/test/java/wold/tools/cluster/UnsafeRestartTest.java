@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -134,6 +136,21 @@ class UnsafeRestartTest {
         try {
             assertThatThrownBy(() -> requestRestart("c0"))
                     .hasMessageContainingAll("could not start again", "cannot listen on");
+        } finally {
+            Files.writeString(configFile, text);
+        }
+    }
+
+    @Test
+    void keepsANodeRunningWhoseNewWildcardAddressIsPartlyInUse() throws IOException {
+        Path configFile = cluster.getConfigFile("c0");
+        String text = Files.readString(configFile);
+        int peerPort = Integer.parseInt(text.replaceFirst("(?s).*peer_address = \"[^\"]*:([0-9]+)\".*", "$1"));
+        Files.writeString(configFile, "listen_host = \"0.0.0.0\"\nallow_plaintext = true\n" + text);
+        try (var otherSocket = new ServerSocket()) {
+            otherSocket.bind(new InetSocketAddress("127.0.0.2", peerPort));
+
+            assertThatThrownBy(() -> requestRestart("c0")).hasMessageContaining("listens on port=" + peerPort);
         } finally {
             Files.writeString(configFile, text);
         }
