@@ -212,6 +212,33 @@ class ExamplesClusterTest {
     }
 
     @Test
+    void excludesABlockedOutputFromTheIdleTimeOfStreamRead() throws Exception {
+        createStreamedTable("blocked");
+        // These lines exceed the pipe, and the rest fits into the command's buffer, so its flush blocks.
+        for (int index = 0; index < 8; index++) {
+            Map<String, ?> item = Map.of("id", Map.of("S", "early" + index), "value", Map.of("S", "v".repeat(10_000)));
+            admin.callCluster("PutItem", Map.of("TableName", "blocked", "Item", item));
+        }
+        List<String> read = new ArrayList<>(createJavaCommand("wold.tools.Main"));
+        Collections.addAll(
+                read, "stream", "read", "--cluster=" + cluster.getClusterFilePath(), "--idle-seconds=8", "blocked");
+        Process process = new ProcessBuilder(read)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        assertThat(process.getInputStream().read()).isEqualTo('{');
+
+        assertThat(process.waitFor(10, TimeUnit.SECONDS)).isFalse();
+        admin.callCluster("PutItem", Map.of("TableName", "blocked", "Item", Map.of("id", Map.of("S", "late"))));
+        admin.callCluster(
+                "UpdateTable", Map.of("TableName", "blocked", "StreamSpecification", Map.of("StreamEnabled", false)));
+
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)
+                        .lines()
+                        .count())
+                .isEqualTo(9);
+    }
+
+    @Test
     void endsTheOutputOfStreamReadBetweenLines(@TempDir Path directory) throws Exception {
         createStreamedTable("interrupted");
         admin.callCluster(

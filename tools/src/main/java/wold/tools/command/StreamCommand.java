@@ -123,12 +123,15 @@ public final class StreamCommand {
             throws IOException, InterruptedException {
         var output = new TransactionOutput();
         savePosition(reader, output, positionFile);
-        long activeNanos = System.nanoTime();
-        long savedNanos = activeNanos;
-        while (!reader.isEnded() && System.nanoTime() - activeNanos < maxIdleNanos) {
-            for (StreamTransaction transaction : reader.pollTransactions(Duration.ofSeconds(1))) {
+        long idleNanos = 0;
+        long savedNanos = System.nanoTime();
+        while (!reader.isEnded() && idleNanos < maxIdleNanos) {
+            long pollNanos = System.nanoTime();
+            List<StreamTransaction> transactions = reader.pollTransactions(Duration.ofSeconds(1));
+            // The time for which a slow consumer blocks the output is not idle.
+            idleNanos = transactions.isEmpty() ? idleNanos + System.nanoTime() - pollNanos : 0;
+            for (StreamTransaction transaction : transactions) {
                 output.writeTransaction(transaction);
-                activeNanos = System.nanoTime();
             }
             output.flushLines();
             if (System.nanoTime() - savedNanos >= TimeUnit.SECONDS.toNanos(1)) {
