@@ -14,6 +14,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,8 @@ import wold.storage.environment.OwnerFile;
 import wold.storage.file.FileDisk;
 import wold.storage.format.Envelope;
 import wold.tools.Main;
+import wold.tools.cluster.ClusterDirectory;
+import wold.tools.cluster.ClusterRollback;
 import wold.tools.cluster.FreePorts;
 
 /** Rolls back a deployed cluster, none of whose nodes runs. */
@@ -62,6 +65,14 @@ class RollbackCommandTest {
 
         assertThat(clusterFile).hasContent(deployedText);
         assertThat(Toml.parse(getConfigFile()).keySet()).contains("master_key_file");
+    }
+
+    /** The command cannot see whether any host has a copy. */
+    @Test
+    void asksToEmptyDataDirectoriesOnlyAfterACopyIsBound() {
+        String steps = new ClusterRollback(new ClusterDirectory(directory.resolve("out"))).rollBackCluster(List.of());
+
+        assertThat(steps).containsSubsequence("If it binds none, empty nothing", "Otherwise empty the other");
     }
 
     @Test

@@ -168,8 +168,9 @@ public record ClusterRollback(ClusterDirectory directory) {
                 .filter(Files::exists);
         return summary + disableNewerKeys(configFiles, NewerConfigKeys.NEWEST_DATA_FORMAT)
                 + "Copy cluster.toml to every host, and their node files too to those that were added after the upgrade.\n"
-                + "Run `wold rollback --config FILE` for each restored node, and empty the other data directories.\n"
-                + "Then start the earlier release on every node.";
+                + "Run `wold rollback --config FILE` for each restored node.\n"
+                + "If it binds none, empty nothing: no data has changed, so undo the edits above to keep the cluster.\n"
+                + "Otherwise empty the other data directories, and start the earlier release on every node.";
     }
 
     /** Keeps the operator's settings and comments in each file. Returns a line that names both ids. */
