@@ -321,7 +321,9 @@ class ExamplesClusterTest {
 
         assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("--idempotency-table");
         assertThat(process.waitFor()).isOne();
-        admin.callCluster("DeleteTable", Map.of("TableName", "indexed_payments"));
+        JsonNode tableId = admin.callCluster("DeleteTable", Map.of("TableName", "indexed_payments"))
+                .at("/TableDescription/TableId");
+        admin.callCluster("PurgeTable", Map.of("TableName", "indexed_payments", "TableId", tableId));
     }
 
     private static void createStreamedTable(String name) {

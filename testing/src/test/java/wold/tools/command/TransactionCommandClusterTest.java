@@ -92,6 +92,53 @@ class TransactionCommandClusterTest {
     }
 
     @Test
+    void refusesKeyWhileIdempotencyTableCanBeUndeleted() {
+        createTable("invoices", WoldClient.KEY_ATTRIBUTE);
+        createTable("drafts", "id");
+        assertThat(writeTransaction("invoices", "billed", createCheck("billed", true)))
+                .isEqualTo(COMMITTED);
+        sdk.deleteTable(request -> request.tableName("drafts"));
+        String tableId = sdk.deleteTable(request -> request.tableName("invoices"))
+                .tableDescription()
+                .tableId();
+        try (var admin = new AdminClient(cluster.getClusterFile())) {
+            try {
+                assertThat(runCommand(1, "cancel", "billed")).contains(tableId);
+                assertThat(runCommand(1, "describe", "billed")).contains(tableId);
+                assertThat(runCommand(0, "describe", "--token", "billed")).contains("NOT_FOUND");
+                assertThat(runCommand(0, "describe", "--idempotency-table=payments", "billed"))
+                        .contains("NOT_FOUND");
+
+                createTable("invoices", WoldClient.KEY_ATTRIBUTE);
+                assertThat(runCommand(1, "cancel", "--idempotency-table=invoices", "unbilled"))
+                        .contains(tableId);
+                assertThat(writeTransaction("invoices", "unbilled", createCheck("unbilled", true)))
+                        .isInstanceOf(Outcome.Declined.class);
+            } finally {
+                admin.callCluster("PurgeTable", Map.of("TableName", "invoices", "TableId", tableId));
+            }
+        }
+        assertThat(runCommand(0, "cancel", "unbilled")).contains("Revoked");
+    }
+
+    @Test
+    void skipsTableThatIsDeletedAfterItsListing() {
+        createTable("carts", "id");
+        try (var admin = new AdminClient(cluster.getClusterFile())) {
+            var resolver = new TransactionResolver(
+                    (operation, request) -> {
+                        if ("carts".equals(request.get("TableName"))) {
+                            admin.callCluster("DeleteTable", request);
+                        }
+                        return admin.callCluster(operation, request);
+                    },
+                    "listed");
+            assertThat(resolver.resolveTransaction(null, false).path("Status").asString())
+                    .isEqualTo("NOT_FOUND");
+        }
+    }
+
+    @Test
     void failsForIdThatStartsLikeTheHelpOption() {
         assertThat(runCommand(2, "cancel", "--token", "-hX3k")).contains("ID");
     }

@@ -17,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 import wold.client.IdempotencyItem;
 import wold.client.WoldClient;
 import wold.gateway.api.RequestDigests;
+import wold.gateway.api.TableNames;
 import wold.item.TableDefinition;
 import wold.tools.cluster.CommandException;
 
@@ -36,8 +37,13 @@ final class TransactionResolver {
     /** Without {@code idempotencyTable}, treats the id as a token and as a key of every idempotency table. */
     JsonNode resolveTransaction(@Nullable String idempotencyTable, boolean cancels) {
         if (idempotencyTable != null) {
-            return resolveKey(idempotencyTable, cancels);
+            ObjectNode status = resolveKey(idempotencyTable, cancels);
+            if (!hasStatus(status, "COMMITTED")) {
+                requireNoDeletedTable(idempotencyTable);
+            }
+            return status;
         }
+        requireNoDeletedTable(null);
         List<String> tables = listIdempotencyTables();
         if (tables.isEmpty() && !isValidToken()) {
             throw new CommandException("id=%s exceeds the %d characters of a token, and there is no idempotency table"
@@ -45,7 +51,29 @@ final class TransactionResolver {
         }
         // The first pass only reads, so that an id that is already ambiguous cancels nothing.
         JsonNode status = selectStatus(resolveCandidates(tables, false), cancels);
-        return cancels ? selectStatus(resolveCandidates(tables, true), true) : status;
+        if (cancels) {
+            status = selectStatus(resolveCandidates(tables, true), true);
+        }
+        // A table can be deleted while the others are examined.
+        requireNoDeletedTable(null);
+        return status;
+    }
+
+    /**
+     * A deleted idempotency table can be neither read nor written, and an undeletion makes its items decide the key again.
+     * Checks the tables named {@code nameOrArn}, or all if it is null.
+     */
+    private void requireNoDeletedTable(@Nullable String nameOrArn) {
+        for (JsonNode table : api.apply("ListDeletedTables", Map.of()).path("DeletedTables")) {
+            String name = table.required("TableName").asString();
+            // A node of release 0.4.0 omits KeySchema.
+            if ((nameOrArn == null || name.equals(TableNames.extractName(nameOrArn)))
+                    && (!table.has("KeySchema") || hasIdempotencyKey(table))) {
+                throw new CommandException(
+                        "the outcome of id=%s is unknown: it may have committed in the deleted table=%s with TableId=%s, or apply after an undeletion. Undelete or purge that table, or select --token or another --idempotency-table"
+                                .formatted(id, name, table.required("TableId").asString()));
+            }
+        }
     }
 
     ObjectNode resolveToken(boolean cancels) {
@@ -209,8 +237,18 @@ final class TransactionResolver {
     }
 
     private boolean isIdempotencyTable(String table) {
-        JsonNode description =
-                api.apply("DescribeTable", Map.of("TableName", table)).required("Table");
+        try {
+            return hasIdempotencyKey(
+                    api.apply("DescribeTable", Map.of("TableName", table)).required("Table"));
+        } catch (CommandException exception) {
+            if (String.valueOf(exception.getMessage()).startsWith("ResourceNotFoundException")) {
+                return false;
+            }
+            throw exception;
+        }
+    }
+
+    private static boolean hasIdempotencyKey(JsonNode description) {
         JsonNode keys = description.required("KeySchema");
         return keys.size() == 1
                 && keys.at("/0/AttributeName").asString().equals(WoldClient.KEY_ATTRIBUTE)

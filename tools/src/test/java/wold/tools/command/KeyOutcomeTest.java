@@ -105,6 +105,9 @@ class KeyOutcomeTest {
     private void runCommand(boolean cancels) {
         var resolver = new TransactionResolver(
                 (operation, request) -> {
+                    if (operation.equals("ListDeletedTables")) {
+                        return JsonMapper.shared().createObjectNode();
+                    }
                     JsonNode response =
                             deliverRequest(operation, JsonMapper.shared().valueToTree(request));
                     if (response.has("__type")) {

@@ -35,8 +35,10 @@ public final class DeletedTableRequests {
                         .writeNumberProperty("DeletionDateTime", BigDecimal.valueOf(entry.deletionWallMillis(), 3))
                         .writeNumberProperty(
                                 "RemainingMinutes",
-                                Math.max(0, entry.remainingMinutes() - RetentionTimer.MARGIN_MINUTES))
-                        .writeEndObject();
+                                Math.max(0, entry.remainingMinutes() - RetentionTimer.MARGIN_MINUTES));
+                KeyDefinitions.writeRoles(json, entry.table().listKeys(), 1);
+                KeyDefinitions.writeTypes(json, entry.table());
+                json.writeEndObject();
             }
             json.writeEndArray();
         }));
