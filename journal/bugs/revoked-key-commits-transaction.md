@@ -12,4 +12,17 @@
 
 **Cost.** Under load, each such call takes one transaction's latency longer.
 
-**Open.** A slow transaction of any key that precedes the call gives it status 500 until that one ends, so `slow_attempts_block_revocation` still fails. The key is removed from the map at once. Abandoning such attempts instead has not been tried. `confirmsAFenceWithoutAnEarlierAttemptOfAValidKey` is expected to fail.
+## The wait for other keys
+
+**Symptom.** A slow transaction of any key that preceded the call gave it status 500 until it ended: 25 s with 3 MB over a link of 1 MB/s.
+
+**Fix.** A fence abandons the attempts of older maps as a vote timeout would. Their gateways resend them, which needs a current map with their key.
+An attempt with a notice or a delegation, and a recovered one, is still awaited.
+
+**Test.** In `MapFenceTest`, `confirmsAFenceWithoutAnEarlierAttemptOfAValidKey` and `neverCommitsTheSlowTransactionOfARevokedKey` failed before.
+`commitsASlowTransactionBetweenContinuousFences` fails if every attempt is abandoned. The tester's script was not run again.
+
+**Cost.** Each fence gives the transactions that are in flight another attempt.
+
+**Open.** To prevent starvation, a fence awaits the successor of a later attempt that another fence has abandoned, so a second revocation can still be late (`confirmsASecondFenceWithoutTheSameSlowTransaction`).
+Abandoning only the attempts of revoked keys would need the key in each request, which changes a message.

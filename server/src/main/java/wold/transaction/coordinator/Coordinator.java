@@ -4,8 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -69,6 +71,9 @@ public final class Coordinator implements PlainAttempts.Starter {
 
     /** The vote timeout for the successor of each recent attempt that timed out and was not its token's first. */
     private final Map<Position, Integer> nextTimeoutMillisByAttempt = new HashMap<>();
+
+    /** The recent attempts that a fence abandoned and that were not their token's first. */
+    private final Set<Position> fencedAttemptIds = new HashSet<>();
 
     public Coordinator(
             LoopContext context,
@@ -136,13 +141,31 @@ public final class Coordinator implements PlainAttempts.Starter {
 
     /** Confirms a fence once no attempt of an older map can commit later, since a Prepare carries no map version. */
     public void replyAfterRunningAttempts(ShardLeader leader, Caller caller, long minMapVersion) {
-        replyAfterDecisions(
-                leader,
-                caller,
-                IntStream.range(0, leader.attempts.getElementCount())
-                        .mapToObj(leader.attempts::getElement)
-                        .filter(attempt -> attempt.mapVersion < minMapVersion)
-                        .toList());
+        List<Attempt> oldAttempts = IntStream.range(0, leader.attempts.getElementCount())
+                .mapToObj(leader.attempts::getElement)
+                .filter(attempt -> attempt.mapVersion < minMapVersion)
+                .toList();
+        oldAttempts.forEach(this::abandonForFence);
+        replyAfterDecisions(leader, caller, oldAttempts);
+    }
+
+    /**
+     * Makes the gateway resend the request, which then needs a current map. The successor of a later attempt keeps its extended
+     * timeout and is not abandoned, so that repeated fences cannot starve a slow transaction.
+     */
+    private void abandonForFence(Attempt attempt) {
+        if (!attempt.mayTimeOut()
+                || attempt.mapVersion == Caller.NO_MAP_VERSION
+                || fencedAttemptIds.contains(attempt.abandonedAttempt)) {
+            return;
+        }
+        if (attempt.abandonedAttempt != null) {
+            Position id = attempt.getId();
+            fencedAttemptIds.add(id);
+            timers.scheduleTask(2 * MAX_VOTE_TIMEOUT_MILLIS, () -> fencedAttemptIds.remove(id));
+        }
+        extendNextTimeout(attempt);
+        decider.handleTimeout(attempt);
     }
 
     private void replyAfterDecisions(ShardLeader leader, Caller caller, List<Attempt> candidates) {

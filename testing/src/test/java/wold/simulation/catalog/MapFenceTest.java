@@ -7,12 +7,15 @@ import static wold.simulation.Scenario.SITE_C;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wold.catalog.Catalog;
 import wold.item.Digest;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
@@ -81,11 +84,76 @@ class MapFenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an attempt has its map version but not its key, so a fence waits for those of every key",
-            withExceptions = AssertionError.class)
     void confirmsAFenceWithoutAnEarlierAttemptOfAValidKey() {
         assertFenceIgnoresASlowAttempt(1);
+    }
+
+    @Test
+    void neverCommitsTheSlowTransactionOfARevokedKey() {
+        long revokedVersion =
+                callLoop(SITE_A, (loop, answer) -> answer.accept(loop.getCatalog().getVersion()));
+        String key = scenario.createKey(Scenario.REMOTE_SHARD);
+        List<Result> results = startSlowTransaction(key, _ -> revokedVersion);
+
+        assertThat(fenceNewMap()).isLessThan(150 * MILLISECOND);
+        scenario.scheduler.runFor(15 * SECOND);
+
+        assertThat(results).isEmpty();
+        scenario.assertApplied(key);
+    }
+
+    @Test
+    void commitsASlowTransactionBetweenContinuousFences() {
+        List<Result> results = startSlowTransaction(scenario.createKey(Scenario.REMOTE_SHARD), Catalog::getVersion);
+        long deadlineNanos = scenario.scheduler.getNanos() + 15 * SECOND;
+
+        while (results.isEmpty() && scenario.scheduler.getNanos() < deadlineNanos) {
+            fenceNewMap();
+            scenario.scheduler.runFor(200 * MILLISECOND);
+        }
+
+        assertThat(results).singleElement().isInstanceOf(Result.Committed.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an attempt does not name its key, and a fence that abandoned each one could starve a transaction",
+            withExceptions = AssertionError.class)
+    void confirmsASecondFenceWithoutTheSameSlowTransaction() {
+        startSlowTransaction(scenario.createKey(Scenario.REMOTE_SHARD), Catalog::getVersion);
+        fenceNewMap();
+        scenario.scheduler.runFor(200 * MILLISECOND);
+
+        assertThat(fenceNewMap()).isLessThan(150 * MILLISECOND);
+    }
+
+    /** Returns during the token's second attempt. The list receives the result once the transaction has committed. */
+    private List<Result> startSlowTransaction(String key, ToLongFunction<Catalog> mapVersion) {
+        var append = scenario.client.model.createOperation(1, Scenario.createAppend(key), false);
+        var token = new Digest(1, 2);
+        List<Result> results = new ArrayList<>();
+        scenario.delayPreparesAndAnswers(SECOND);
+        scenario.cluster.<Result>repeatCall(
+                scenario.getLeader(Scenario.COORDINATOR_SHARD)::equals,
+                (loop, answer) -> loop.getDatabase()
+                        .bindMapVersion(() -> mapVersion.applyAsLong(loop.getNodeLoop().getCatalog()))
+                        .writeTransaction(token, token, List.of(append), answer),
+                result -> result instanceof Result.Committed,
+                results::add);
+        scenario.scheduler.runFor(SECOND);
+        assertThat(scenario.countAbandonedAttempts()).isOne();
+        return results;
+    }
+
+    /** Changes the map, and returns the duration of its fence in nanoseconds. */
+    private long fenceNewMap() {
+        var key = new AccessKey("key-" + scenario.scheduler.getNanos(), "secret", true, true);
+        return callLoop(
+                SITE_A,
+                (loop, answer) -> loop.getCatalog().addAccessKey(key, _ -> {
+                    long startNanos = scenario.scheduler.getNanos();
+                    loop.getCatalog().fenceShards(_ -> answer.accept(scenario.scheduler.getNanos() - startNanos));
+                }));
     }
 
     /** The attempt's map is {@code versionLag} versions older than the fence. */
