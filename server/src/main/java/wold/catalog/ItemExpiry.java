@@ -1,6 +1,7 @@
 package wold.catalog;
 
 import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.math.BigDecimal;
@@ -52,6 +53,9 @@ public final class ItemExpiry {
     private static final int MAX_FAST_ROWS = 10 * FAST_ROWS_PER_EXPIRED_ITEM;
     private static final int FAST_RATE_FACTOR = 10;
     private static final int FAST_PAGE_FACTOR = 4;
+
+    /** A conflict reserves a retry slot, without which the marks of continuous condition checks reject every delete. */
+    private static final int MAX_CONFLICT_RETRIES = 3;
 
     /** Older times are interpreted as values in another unit, and never expire. */
     private static final long MAX_AGE_SECONDS = DAYS.toSeconds(5 * 365 + 1);
@@ -195,7 +199,7 @@ public final class ItemExpiry {
         }
         int[] remainingCount = {writes.size()};
         for (ExpiryWrite write : writes) {
-            sendWrite(scan, write, () -> {
+            sendWrite(scan, write, MAX_CONFLICT_RETRIES, () -> {
                 if (--remainingCount[0] == 0) {
                     finishPage(scan, page);
                 }
@@ -204,7 +208,7 @@ public final class ItemExpiry {
     }
 
     /** The scan's table must be enabled in the current map. An item is deleted if its stamp was refused for its whole retention. */
-    private void sendWrite(Scan scan, ExpiryWrite write, Runnable onFinished) {
+    private void sendWrite(Scan scan, ExpiryWrite write, int remainingRetryCount, Runnable onFinished) {
         long mapVersion = context.getMap().version();
         database.bindMapVersion(() -> mapVersion).writeItem(null, write.operation(), result -> {
             deletedCount += write.isDelete() && result instanceof Result.Written ? 1 : 0;
@@ -221,7 +225,22 @@ public final class ItemExpiry {
                         schema.extractKeyAttributes(item),
                         scan.attribute(),
                         Objects.requireNonNull(Value.wrap(item).findMember(scan.attribute())));
-                sendWrite(scan, compileWrite(schema, write.row(), delete), onFinished);
+                sendWrite(scan, compileWrite(schema, write.row(), delete), 0, onFinished);
+                return;
+            }
+            // The retry of an idempotency item's write could meet a newer item with the same values.
+            if (remainingRetryCount > 0
+                    && table != null
+                    && result instanceof Result.Cancelled cancelled
+                    && cancelled.hasConflict()
+                    && !IdempotencyRetention.isIdempotencyItem(Value.wrap(write.row().value()), table)) {
+                context.scheduleOnce(MILLISECONDS.toNanos(Math.max(1, cancelled.retryAfterMillis())), () -> {
+                    if (findEnabledTable(scan) == null) {
+                        onFinished.run();
+                    } else {
+                        sendWrite(scan, write, remainingRetryCount - 1, onFinished);
+                    }
+                });
                 return;
             }
             onFinished.run();
