@@ -101,7 +101,6 @@ No tester has tried 920e1e54, 47b765a1, or the corrections after e95a8899.
 ## Leads
 
 - A `stream read` that starts while the nodes have different values of `account_id` once failed with an error about its ARN.
-- Moving all files of the access log away before a reboot may suppress its `gap` line.
 - A pause together with a failed link may make the target of a move pin its quorum early.
 - With five replicas and two absent, a second crash 15 s after a rebuild target's start once stopped 3 of 19 shards, on overloaded cores.
 - In one recorded run of 131,000 requests across a finalization, one plain write conflicted although every other writer of its item had its outcome, and no fault was active. Nodes were being added, and tables deleted and undeleted.

@@ -20,7 +20,6 @@ import java.util.logging.FileHandler;
 import java.util.logging.Formatter;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,10 +83,11 @@ public final class AccessLogFiles implements AccessLog.Sink {
     private AccessLogFiles(Path directory, long maxBytes) throws IOException {
         this.directory = directory;
         this.maxBytes = maxBytes;
-        isNew = IntStream.range(0, FILE_COUNT).mapToObj(this::getFile).allMatch(Files::notExists);
+        // An operator may have moved every file away.
+        isNew = Files.notExists(directory);
         handler = openHandler();
         mayEndWithinLine = endsWithinLine(getFile(0));
-        // The next start must find a file, or it would report no gap.
+        // The next start must find the directory, or it would report no gap.
         Directories.syncDirectory(directory);
     }
 

@@ -92,15 +92,30 @@ class AccessLogFilesTest {
                 .contains(directory.resolve("access-0.jsonl"), directory.resolve("access-1.jsonl"), directory);
     }
 
+    @Test
+    void reportsAGapAfterEveryFileWasMovedAway() throws Exception {
+        var files = AccessLogFiles.startWriter(directory, 1 << 20);
+        var clock = new ManualClock();
+        var log = new AccessLog(clock, files, files.openCounter(directory.resolve("counter")));
+
+        clock.nowNanos += TimeUnit.SECONDS.toNanos(1);
+        log.tick();
+        assertThat(writeAndWait(files, "last\n")).isTrue();
+
+        assertThat(directory.resolve("access-0.jsonl")).content().contains("\"gap\":true");
+    }
+
     /** The counter's file is absent, as after a reboot. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reportsAGapOnItsOwnLineUnlessTheLogIsNew(boolean isNew) throws Exception {
-        Path file = directory.resolve("access-0.jsonl");
+        Path logDirectory = directory.resolve("access");
+        Path file = logDirectory.resolve("access-0.jsonl");
         if (!isNew) {
+            Files.createDirectory(logDirectory);
             Files.writeString(file, "{\"time\":\"20");
         }
-        var files = AccessLogFiles.startWriter(directory, 1 << 20);
+        var files = AccessLogFiles.startWriter(logDirectory, 1 << 20);
         var clock = new ManualClock();
         var log = new AccessLog(clock, files, files.openCounter(directory.resolve("counter")));
 
