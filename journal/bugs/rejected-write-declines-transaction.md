@@ -14,4 +14,4 @@
 
 **Cost.** If such a pending write commits before the vote, the transaction needs a second attempt.
 
-**Limit.** A pending value can still add those 8 KB to a transaction's size, and 64 KB in all. A deposed leader's prediction of under 4 MB is not confirmed, and counts if the participant that exceeds the limit also holds that item. No test has shown either.
+**Limit.** A pending value can still add those 8 KB to a transaction's size, and 64 KB in all. No test has shown it. [An outdated prediction](outdated-prediction-declines-transaction.md) had a similar effect.

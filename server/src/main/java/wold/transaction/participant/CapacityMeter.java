@@ -58,13 +58,18 @@ final class CapacityMeter {
         return missingKeys;
     }
 
+    /** A gateway's outdated catalog can have a failed or deleted index, whose entries are not installed and count nothing. */
+    static boolean isDroppedEntry(ShardLeader leader, byte[] key) {
+        return KeyLayout.isGlobalEntry(key) && !leader.hasEntries(KeyLayout.getTableId(key));
+    }
+
     /** Adds the units to the changes of a yes vote's {@code effects}, and returns them as {@link Vote#writeUnits}. */
-    List<Integer> addUnits(List<WriteSet.Effect> effects) {
+    List<Integer> addUnits(ShardLeader leader, List<WriteSet.Effect> effects) {
         List<ItemChange> changes = new ArrayList<>();
         for (int index = 0; index < effects.size(); index++) {
             WriteSet.Effect effect = effects.get(index);
             ItemChange change = Objects.requireNonNull(effect.change());
-            int units = Math.max(
+            int units = isDroppedEntry(leader, change.key()) ? 0 : Math.max(
                     index < oldItemUnits.length ? oldItemUnits[index] : Items.getWriteUnits(effect.oldItem()),
                     Items.getWriteUnits(change.value()));
             changes.add(change.withWriteUnits(KeyLayout.isIndexEntry(change.key()) ? units + 1 : units));

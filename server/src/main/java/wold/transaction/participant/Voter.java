@@ -222,6 +222,23 @@ public final class Voter {
             return castAbandoningVote(leader, prepare);
         }
         List<Operation> operations = prepare.operations();
+        if (prepare.allowedBytes() == Message.Prepare.TOO_LARGE) {
+            // The entries of an outdated prediction, such as a deposed leader's, may have caused the excess.
+            List<Operation> predicted = operations.stream()
+                    .filter(operation -> operation.entryDigest() != 0)
+                    .toList();
+            WriteSet validation = writeSets.evaluateOperations(leader, predicted, true);
+            if (validation.status == WriteSet.Status.ITEM_MISSING) {
+                loadKeys(leader, senderId, prepare, meter, listNeededKeys(leader, predicted, false));
+                return null;
+            }
+            if (validation.effects.stream()
+                    .map(effect -> effect.reason().code())
+                    .anyMatch(code -> code == Reason.Code.STALE_ENTRIES || code == Reason.Code.CONDITION_FAILED)) {
+                recordPredictions(leader, predicted, validation);
+                return castAbandoningVote(leader, prepare);
+            }
+        }
         if (leader.predictionHolds != null
                 && operations.stream().anyMatch(operation -> PredictionHolds.delaysOperation(leader, operation))
                 && waiters.awaitInterval(operations, () -> resumePrepare(leader, senderId, prepare, meter))) {
@@ -283,7 +300,7 @@ public final class Voter {
             recordPredictions(leader, operations, writeSet);
         }
         List<Reason> reasons = yes ? List.of() : admitReasons(writeSet);
-        List<Integer> writeUnits = yes && meter != null ? meter.addUnits(writeSet.effects) : List.of();
+        List<Integer> writeUnits = yes && meter != null ? meter.addUnits(leader, writeSet.effects) : List.of();
         long timestamp = yes ? assignTimestamp(leader, delegation) : TimestampClock.NO_TIMESTAMP;
         long index = yes
                 ? appendYesVote(leader, prepare, timestamp, writeSet, writeUnits)
@@ -422,11 +439,14 @@ public final class Voter {
             Message.Prepare prepare,
             @Nullable CapacityMeter meter,
             boolean includesImages) {
-        List<byte[]> keys = prepare.operations().stream()
+        loadKeys(leader, senderId, prepare, meter, listNeededKeys(leader, prepare.operations(), includesImages));
+    }
+
+    private List<byte[]> listNeededKeys(ShardLeader leader, List<Operation> operations, boolean includesImages) {
+        return operations.stream()
                 .filter(operation -> (includesImages || !isBlind(leader, operation)) && needsItem(leader, operation))
                 .map(Operation::key)
                 .toList();
-        loadKeys(leader, senderId, prepare, meter, keys);
     }
 
     private void loadKeys(

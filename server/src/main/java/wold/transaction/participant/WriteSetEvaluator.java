@@ -173,6 +173,7 @@ public final class WriteSetEvaluator {
         return operation.indexes() == null || !WritePrograms.measuresOldItem(operation.program())
                 ? List.of()
                 : computeEntryChanges(leader, operation, effect, false).stream()
+                        .filter(change -> !CapacityMeter.isDroppedEntry(leader, change.key()))
                         .flatMap(change -> Stream.of(change.index().getKeySpaceId(), change.getWriteUnits()))
                         .toList();
     }

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import wold.gateway.api.RequestDigests;
 import wold.item.IndexStatus;
 import wold.item.Items;
 import wold.item.KeySchema;
@@ -65,6 +66,29 @@ class FalseDeclineTest {
         api.staleTables.put("members", outdated);
         table.putMember("third", "x");
         assertWritesIgnoreIndex(outdated);
+    }
+
+    @Test
+    void chargesNoCapacityForAFailedIndex() {
+        table.createWithoutIndex();
+        table.putMember("first", "x");
+        table.putMember("second", "x");
+        table.startBackfill(true);
+        scenario.waitUntil(
+                "the node has the index", () -> !table.getDefinition().indexes().isEmpty());
+        TableDefinition outdated = table.getDefinition();
+        assertThat(table.awaitBackfill().path("IndexStatus").asString()).isEqualTo("CREATION_FAILED");
+        String capacity = "'ReturnConsumedCapacity':'INDEXES',";
+
+        api.staleTables.put("members", outdated);
+        JsonNode plain = table.sendSuccessfulRequest("PutItem", capacity + formatPut("a", "y"));
+        JsonNode transaction = api.sendSuccessfulRequest(
+                "TransactWriteItems",
+                "{" + capacity + "'TransactItems':[" + formatAction("Put", formatPut("b", "z")) + "]}");
+
+        assertThat(List.of(plain, transaction).toString()).doesNotContain("by-email");
+        assertThat(plain.at("/ConsumedCapacity/CapacityUnits").asInt()).isOne();
+        assertThat(transaction.at("/ConsumedCapacity/0/CapacityUnits").asInt()).isEqualTo(2);
     }
 
     private void assertWritesIgnoreIndex(TableDefinition outdated) {
@@ -213,6 +237,53 @@ class FalseDeclineTest {
                         api.awaitResponse("TransactWriteItems", response).toString())
                 .noneMatch(response -> response.contains("4 MB"))
                 .contains("{}");
+    }
+
+    /** The outdated entries exceed the limit only together with the other items, and only a later attempt is declined for its size. */
+    @Test
+    void ignoresThePredictionOfADeposedLeader() {
+        table.createWithoutIndex();
+        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("others"));
+        String indexedKey = table.findKey(Scenario.REMOTE_SHARD);
+        List<String> actions = new ArrayList<>();
+        actions.add(formatAction("Update", formatUpdate(indexedKey, "note", "v")));
+        table.sendSuccessfulRequest(
+                "PutItem",
+                formatPut(indexedKey, table.findKey(Scenario.COORDINATOR_SHARD)).replace("}}", "},'payload':{'S':'" + "x".repeat(340_000) + "'}}"));
+        for (int index = 0; index < 2; index++) {
+            String key = table.findKey(Scenario.REMOTE_SHARD);
+            api.sendSuccessfulRequest(
+                    "UpdateItem", "{'TableName':'others'," + formatUpdate(key, "payload", "x".repeat(300_000)) + "}");
+            actions.add(formatAction("Update", formatUpdate(key, "note", "v")).replace("members", "others"));
+        }
+        addElevenIndexes(false);
+        String token = IntStream.range(0, 100)
+                .mapToObj(Integer::toString)
+                .filter(name -> scenario.cluster.ranges.getShardOfToken(new RequestDigests().digestToken(name))
+                        == Scenario.COORDINATOR_SHARD)
+                .findFirst()
+                .orElseThrow();
+        String body = "{'ClientRequestToken':'%s','TransactItems':[%s]}".formatted(token, String.join(",", actions));
+        Runnable passPrepares = scenario.dropMessages(Scenario.PREPARE);
+        assertThat(getErrorType(api.sendRequest("TransactWriteItems", body)))
+                .isEqualTo("TransactionInProgressException");
+        scenario.scheduler.runFor(5 * SECOND);
+        passPrepares.run();
+        SimulatedMachine gateway = scenario.getLeader(Scenario.COORDINATOR_SHARD);
+        scenario.electSuccessor(Scenario.REMOTE_SHARD, gateway);
+        api.fixedLoop =
+                scenario.getLeader(Scenario.REMOTE_SHARD).getProcess().loops.getFirst();
+        table.sendSuccessfulRequest("UpdateItem", formatKey(indexedKey) + ",'UpdateExpression':'REMOVE payload, email'");
+        api.fixedLoop = gateway.getProcess().loops.getFirst();
+        scenario.scheduler.scheduleTask(SECOND / 5, () -> {
+            scenario.cluster.network.filters.clear();
+            scenario.cluster.network.partitions.clear();
+        });
+
+        var _ = api.sendRequest("TransactWriteItems", body);
+        scenario.scheduler.runFor(5 * SECOND);
+
+        assertThat(api.sendRequest("TransactWriteItems", body)).hasToString("{}");
     }
 
     /** The first report of each shard has the stored sizes, and the second those after the update. */

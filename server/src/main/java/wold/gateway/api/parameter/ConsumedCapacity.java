@@ -101,7 +101,7 @@ public final class ConsumedCapacity {
                         index.keySpaceId(), new IndexName(tableName, index.isGlobal(), index.name())));
         for (int offset = 0; offset < indexUnits.size(); offset += 2) {
             IndexName index = indexesByKeySpace.get(indexUnits.get(offset));
-            if (index != null) {
+            if (index != null && indexUnits.get(offset + 1) > 0) {
                 addIndexUnits(index, indexUnits.get(offset + 1));
             }
         }
