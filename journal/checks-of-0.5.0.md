@@ -100,11 +100,9 @@ No tester has tried 920e1e54, 47b765a1, or the corrections after e95a8899.
 
 ## Leads
 
-- A `stream read` that starts while the nodes have different values of `account_id` once failed with an error about its ARN.
 - A pause together with a failed link may make the target of a move pin its quorum early.
 - With five replicas and two absent, a second crash 15 s after a rebuild target's start once stopped 3 of 19 shards, on overloaded cores.
 - In one recorded run of 131,000 requests across a finalization, one plain write conflicted although every other writer of its item had its outcome, and no fault was active. Nodes were being added, and tables deleted and undeleted.
-- A `Prepare` that is delayed while its receiver loses and regains the shard may [cause a false conflict](bugs/l25-false-conflicts.md#no-conflict-without-proof).
 - A mixed cluster once needed 80 s to become ready after a site lost its disks, on overloaded cores.
 - On a full disk, the archiver exits before its next base, and only a complete base deletes the expired periods. Deleting them at a start was rejected, since a forgotten `--retention` would then destroy periods at once.
 

@@ -11,3 +11,6 @@
 **Test.** The two tests `...AfterTheClustersAccount...` of `TransactionReaderTest` and `ArchiveTest` failed before.
 
 **Cost.** None. A running consumer holds the old ARN, and must be restarted.
+
+**Open.** A reader that starts while the nodes have different values keeps the ARN of its first node, and another node denies it. `TransactionReaderTest.continuesAtANodeWithAnotherAccount` shows that with a mock, and is expected to fail.
+No fix was built. Accepting any account would undo [N2](n2-foreign-arn-acts-on-local-table.md), and a retry at other nodes fails once all have the new value.

@@ -97,7 +97,7 @@ The machine was busy, so those totals do not compare speed.
 Each loop now remembers the highest attempt of each shard that a `Finalize`, an orphan's release or a later `Prepare` has shown to be finished, and queries the marks up to it. `appliesWriteAfterADelayedPrepareOfAnAbandonedAttemptWithoutAWatermark` failed before.
 
 **Limit.** A node that has had none of these messages and no watermark still takes such a copy for a new attempt, for one replication. That needs, for example, a copy that is delayed while the node loses and regains the shard.
-It follows from the code, and no test has shown it. Only a query for every conflict would exclude it.
+`appliesWriteAfterAPrepareThatWasDelayedAcrossTwoLeaderChanges` shows it with a delay of 15 s, and is expected to fail. The seeds delay no frame by over 2 s. Only a query for every conflict would exclude it.
 
 ## N19 cannot be fixed together with L25
 

@@ -53,6 +53,7 @@ public final class SimulatedNetwork {
 
     public final List<MessageFilter> filters = new ArrayList<>();
     public Noise noise = Noise.NONE;
+    public long maxFrameAgeNanos = MAX_FRAME_AGE_NANOS;
 
     /**
      * The probability that a packet between sites is lost below TCP. Its frame and the later frames of its connection wait
@@ -235,7 +236,7 @@ public final class SimulatedNetwork {
     private void deliverFrame(
             SimulatedMachine sender, SimulatedMachine receiver, byte[] frame, long sentNanos, long ageOriginNanos) {
         SimulatedProcess process = receiver.getProcess();
-        if (isPartitioned(sender, receiver) || scheduler.getNanos() - ageOriginNanos > MAX_FRAME_AGE_NANOS) {
+        if (isPartitioned(sender, receiver) || scheduler.getNanos() - ageOriginNanos > maxFrameAgeNanos) {
             return;
         }
         if (process == null) {

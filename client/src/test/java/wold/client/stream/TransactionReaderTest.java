@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -107,6 +109,31 @@ class TransactionReaderTest {
                     .map(TransactionReaderTest::describeTransaction)
                     .containsExactly("2:1", "3:2");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the reader keeps the ARN of its first node, and a node with another account_id denies that ARN",
+            withExceptions = DynamoDbException.class)
+    void continuesAtANodeWithAnotherAccount() throws InterruptedException {
+        var isFirstRequest = new AtomicBoolean(true);
+        server.createContext("/accounts", exchange -> {
+            String arn = "arn:aws:dynamodb:wold-1:%s:" + TABLES.get(0);
+            String account = isFirstRequest.getAndSet(false) ? "000000000000" : "123456789012";
+            byte[] body = exchange.getRequestBody().readAllBytes();
+            String request = new String(body, StandardCharsets.UTF_8);
+            if (request.contains("TableName")) {
+                sendResponse(exchange, "{'Streams':[{'StreamArn':'" + arn.formatted(account) + "'}]}");
+            } else if (request.contains("StreamArn") && !request.contains(arn.formatted(account))) {
+                sendResponse(exchange, "{'__type':'#AccessDeniedException','message':'The ARN names another account'}");
+            } else {
+                exchange.setStreams(new ByteArrayInputStream(body), null);
+                handleRequest(exchange);
+            }
+        });
+
+        assertThat(readAll(TransactionReader.openReaderAfter(createConnection("/accounts"), List.of("accounts"), 0)))
+                .hasSize(3);
     }
 
     @Test

@@ -124,6 +124,36 @@ class FalseConflictTest {
         assertThat(scenario.countAbandonedAttempts()).isOne();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a leader that has missed the end of an attempt takes a delayed copy of its Prepare for a new attempt",
+            withExceptions = AssertionError.class)
+    void appliesWriteAfterAPrepareThatWasDelayedAcrossTwoLeaderChanges() {
+        SimulatedMachine participant = scenario.getLeader(REMOTE_SHARD);
+        scenario.dropMessages(Scenario.WATERMARK_REPORT);
+        scenario.cluster.network.maxFrameAgeNanos = 20 * SECOND;
+        Runnable passPrepares = scenario.delayPreparesAndAnswers(15 * SECOND);
+        Write first = scenario.createTransaction(key);
+        scenario.startWrite(SITE_A, first, _ -> {});
+        scenario.scheduler.runFor(20 * MILLISECOND);
+        passPrepares.run();
+        Runnable reconnect = scenario.cluster.network.addFilter((sender, receiver, _, _) ->
+                sender.equals(participant) || receiver.equals(participant) ? MessageFilter.DROP : MessageFilter.PASS);
+        scenario.commitWrite(SITE_A, first);
+        scenario.scheduler.runFor(3 * SECOND);
+        reconnect.run();
+        scenario.waitUntil(
+                "the leader returns", () -> participant.equals(scenario.simulation.inspector.findLeader(REMOTE_SHARD)));
+        Write second = scenario.createPlainWrite(key);
+        var result = new AtomicReference<Result>();
+        scenario.cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals("participant.afterVoteAppended"),
+                _ -> scenario.startWrite(SITE_A, second, result::set));
+        scenario.waitUntil("the delayed Prepare arrives", () -> result.get() != null);
+
+        assertThat(result.get()).isInstanceOf(Result.Written.class);
+    }
+
     private void assertWriteAppliesAfterDelayedPrepare(int faultMillis) {
         scenario.scheduler.scheduleTask(
                 faultMillis * MILLISECOND, scenario.delayPreparesAndAnswers(1_400 * MILLISECOND));
