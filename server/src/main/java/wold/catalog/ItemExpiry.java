@@ -233,7 +233,8 @@ public final class ItemExpiry {
                     && table != null
                     && result instanceof Result.Cancelled cancelled
                     && cancelled.hasConflict()
-                    && !IdempotencyRetention.isIdempotencyItem(Value.wrap(write.row().value()), table)) {
+                    && !IdempotencyRetention.isIdempotencyItem(
+                            Value.wrap(write.row().value()), table)) {
                 context.scheduleOnce(MILLISECONDS.toNanos(Math.max(1, cancelled.retryAfterMillis())), () -> {
                     if (findEnabledTable(scan) == null) {
                         onFinished.run();

@@ -69,9 +69,11 @@ final class CapacityMeter {
         for (int index = 0; index < effects.size(); index++) {
             WriteSet.Effect effect = effects.get(index);
             ItemChange change = Objects.requireNonNull(effect.change());
-            int units = isDroppedEntry(leader, change.key()) ? 0 : Math.max(
-                    index < oldItemUnits.length ? oldItemUnits[index] : Items.getWriteUnits(effect.oldItem()),
-                    Items.getWriteUnits(change.value()));
+            int units = isDroppedEntry(leader, change.key())
+                    ? 0
+                    : Math.max(
+                            index < oldItemUnits.length ? oldItemUnits[index] : Items.getWriteUnits(effect.oldItem()),
+                            Items.getWriteUnits(change.value()));
             changes.add(change.withWriteUnits(KeyLayout.isIndexEntry(change.key()) ? units + 1 : units));
             effects.set(
                     index, new WriteSet.Effect(changes.getLast(), effect.reason(), effect.oldItem(), effect.keyHash()));

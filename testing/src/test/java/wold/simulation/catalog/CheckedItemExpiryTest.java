@@ -25,8 +25,8 @@ class CheckedItemExpiryTest {
         table.sendSuccessfulRequest("UpdateTable", "'ConflictMode':'" + mode.name() + "'");
         long expirySeconds = scenario.cluster.maxWallMillisBySite[Scenario.SITE_A] / 1_000 - 60;
         table.sendSuccessfulRequest("PutItem", "'Item':{'k':{'S':'a'},'expiry':{'N':'" + expirySeconds + "'}}");
-        String check = formatTransaction(
-                formatAction("ConditionCheck", formatKey("a") + ",'ConditionExpression':'attribute_not_exists(frozen)'"));
+        String check = formatTransaction(formatAction(
+                "ConditionCheck", formatKey("a") + ",'ConditionExpression':'attribute_not_exists(frozen)'"));
         for (int delayMillis = 0; delayMillis < 30_000; delayMillis += 20) {
             scenario.scheduler.scheduleTask(delayMillis * MILLISECOND, () -> {
                 var _ = table.api.startRequest("TransactWriteItems", check, 0);

@@ -90,8 +90,8 @@ class MapFenceTest {
 
     @Test
     void neverCommitsTheSlowTransactionOfARevokedKey() {
-        long revokedVersion =
-                callLoop(SITE_A, (loop, answer) -> answer.accept(loop.getCatalog().getVersion()));
+        long revokedVersion = callLoop(
+                SITE_A, (loop, answer) -> answer.accept(loop.getCatalog().getVersion()));
         String key = scenario.createKey(Scenario.REMOTE_SHARD);
         List<Result> results = startSlowTransaction(key, _ -> revokedVersion);
 
@@ -136,7 +136,8 @@ class MapFenceTest {
         scenario.cluster.<Result>repeatCall(
                 scenario.getLeader(Scenario.COORDINATOR_SHARD)::equals,
                 (loop, answer) -> loop.getDatabase()
-                        .bindMapVersion(() -> mapVersion.applyAsLong(loop.getNodeLoop().getCatalog()))
+                        .bindMapVersion(
+                                () -> mapVersion.applyAsLong(loop.getNodeLoop().getCatalog()))
                         .writeTransaction(token, token, List.of(append), answer),
                 result -> result instanceof Result.Committed,
                 results::add);

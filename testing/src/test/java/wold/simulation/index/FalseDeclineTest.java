@@ -249,7 +249,8 @@ class FalseDeclineTest {
         actions.add(formatAction("Update", formatUpdate(indexedKey, "note", "v")));
         table.sendSuccessfulRequest(
                 "PutItem",
-                formatPut(indexedKey, table.findKey(Scenario.COORDINATOR_SHARD)).replace("}}", "},'payload':{'S':'" + "x".repeat(340_000) + "'}}"));
+                formatPut(indexedKey, table.findKey(Scenario.COORDINATOR_SHARD))
+                        .replace("}}", "},'payload':{'S':'" + "x".repeat(340_000) + "'}}"));
         for (int index = 0; index < 2; index++) {
             String key = table.findKey(Scenario.REMOTE_SHARD);
             api.sendSuccessfulRequest(
@@ -273,7 +274,8 @@ class FalseDeclineTest {
         scenario.electSuccessor(Scenario.REMOTE_SHARD, gateway);
         api.fixedLoop =
                 scenario.getLeader(Scenario.REMOTE_SHARD).getProcess().loops.getFirst();
-        table.sendSuccessfulRequest("UpdateItem", formatKey(indexedKey) + ",'UpdateExpression':'REMOVE payload, email'");
+        table.sendSuccessfulRequest(
+                "UpdateItem", formatKey(indexedKey) + ",'UpdateExpression':'REMOVE payload, email'");
         api.fixedLoop = gateway.getProcess().loops.getFirst();
         scenario.scheduler.scheduleTask(SECOND / 5, () -> {
             scenario.cluster.network.filters.clear();
