@@ -10,6 +10,7 @@ import wold.metadata.MapStatus;
 import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
+import wold.routing.Site;
 import wold.routing.Topology;
 
 /** The rules for adding and removing nodes, as functions of the map. */
@@ -96,7 +97,8 @@ final class MembershipChanges {
         if (!topology.getSites().contains(update.name())) {
             return new Outcome(map, MapStatus.NOT_FOUND);
         }
-        return Outcome.accept(
-                map.withTopology(topology.withSite(update.applyTo(topology.getSiteEntry(update.name())))));
+        Site known = topology.getSiteEntry(update.name());
+        Site site = update.applyTo(known);
+        return Outcome.accept(site.equals(known) ? map : map.withTopology(topology.withSite(site)));
     }
 }
