@@ -87,6 +87,23 @@ class StreamClockTest {
     }
 
     @Test
+    void findsAWallTimeAtANodeWhoseClockIsBehind() {
+        scenario.cluster.listSite(SITE_C).forEach(machine -> machine.wallOffsetMillis -= 20_000);
+        scenario.scheduler.runFor(10 * SECOND);
+        NodeLoop loop = table.findLoop(Scenario.SITE_A).getNodeLoop();
+        long startSeconds = loop.getContext().clock().getWallMillis() / 1000 - 2;
+        List<String> keys = table.putItems("key-", 3);
+        scenario.scheduler.runFor(3 * SECOND);
+        table.selectSite(SITE_C);
+
+        assertThat(table.readKeys(table.createIterator(shard, "'AT_TIMESTAMP','Timestamp':" + startSeconds)))
+                .isEqualTo(keys);
+        assertThat(table.requestIterator(shard, "'AT_TIMESTAMP','Timestamp':" + (startSeconds + 60))
+                        .toString())
+                .contains("cannot be greater than the current timestamp");
+    }
+
+    @Test
     void findsAWallTimeBeforeAClockWasBehind() {
         assertFindsRecordsBeforeClockStep(true);
     }

@@ -181,7 +181,10 @@ public final class GetShardIteratorRequest implements Runnable {
             throw ValidationException.createForParameter(
                     "Valid timestamp must be provided when the iterator type is AT_TIMESTAMP");
         }
-        if (wallMillis > call.getContext().loop().clock().getWallMillis() + MAX_CLOCK_LEAD_MILLIS) {
+        long ownMillis = call.getContext().loop().clock().getWallMillis();
+        // Records are dated by the sites' median, which this node's clock can lag.
+        long nowMillis = Math.max(ownMillis, call.getContext().catalog().getMedianWallMillis(wallMillis));
+        if (wallMillis > nowMillis + MAX_CLOCK_LEAD_MILLIS) {
             throw ValidationException.createForParameter(
                     "Timestamp parameter cannot be greater than the current timestamp");
         }
