@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -141,6 +142,17 @@ public record ReplicaInventory(
                 .filter(replica -> replica.shard() < idsByShard.size())
                 .forEach(replica -> idsByShard.get(replica.shard()).remove(replica.nodeId()));
         return idsByShard.stream().flatMap(Set::stream).collect(Collectors.toSet());
+    }
+
+    /** Returns a replica of a voter of the newest map that cannot catch up, because its disk precedes a recovery. */
+    public static Optional<Replica> findObsoleteVoter(List<ReplicaInventory> inventories) {
+        List<List<Integer>> idsByShard = findNewest(inventories).votersByShard();
+        return inventories.stream()
+                .flatMap(inventory -> inventory.replicas().stream())
+                .filter(replica -> replica.waitReason() == WaitReason.OBSOLETE_DISK
+                        && replica.shard() < idsByShard.size()
+                        && idsByShard.get(replica.shard()).contains(replica.nodeId()))
+                .findFirst();
     }
 
     public static ReplicaInventory createFrom(

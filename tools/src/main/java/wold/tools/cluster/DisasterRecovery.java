@@ -22,6 +22,7 @@ import wold.item.ShardSplit;
 import wold.node.admin.OperatorApi;
 import wold.node.admin.ResetShardsOperation;
 import wold.node.admin.ScanAttemptsOperation;
+import wold.node.monitoring.NodeReport;
 import wold.node.recovery.ReplicaInventory;
 import wold.node.recovery.ResetPlan;
 import wold.node.recovery.RowCopy;
@@ -341,11 +342,16 @@ public final class DisasterRecovery {
         }
     }
 
-    /** Throws if a node with an incomplete replica stays silent. */
+    /** Throws if a node with an incomplete replica stays silent, or has an obsolete disk. */
     private boolean hasOnlyCompleteVoters() {
         var incompleteIds = new TreeSet<Integer>();
         waitUntil(NODE_TIMEOUT, "the recovery is incomplete, because a node does not answer", () -> {
             List<ReplicaInventory> inventories = callWithCurrentNodes(DisasterRecovery::fetchInventories);
+            ReplicaInventory.findObsoleteVoter(inventories).ifPresent(replica -> {
+                throw new CommandException("every shard serves, but the recovery is incomplete: shard "
+                        + replica.shard() + " on " + getNodeName(replica.nodeId()) + " "
+                        + NodeReport.OBSOLETE_DISK_ADVICE + ". Then run the command again");
+            });
             incompleteIds.clear();
             incompleteIds.addAll(ReplicaInventory.findIncompleteVoterIds(inventories));
             return inventories.stream().map(ReplicaInventory::nodeId).toList().containsAll(incompleteIds);

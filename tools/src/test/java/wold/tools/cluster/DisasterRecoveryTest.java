@@ -2,6 +2,7 @@ package wold.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,23 @@ class DisasterRecoveryTest extends RecoveryClusterFixture {
         cluster.endIsolation();
         assertThat(exitCode.get()).isZero();
         assertThat(hasEnded).isFalse();
+    }
+
+    @Test
+    void namesAVoterWhoseObsoleteDiskCannotCatchUp() throws IOException {
+        swapDisks("original", null, "a0", "b0");
+        waitForOutage("a0 cannot prove that every commit survives");
+        assertThat(runRecovery("--skip-token-wait")).isZero();
+        swapDisks("recovered", "original", "b0");
+        var recovery = new DisasterRecovery(new ClusterDirectory(directory), client);
+
+        assertTimeoutPreemptively(
+                Duration.ofSeconds(90),
+                () -> assertThatThrownBy(recovery::finishRecovery)
+                        .hasMessageContaining("b0 refuses a disk from before"));
+
+        swapDisks("original", null, "b0");
+        recovery.finishRecovery();
     }
 
     @Test
