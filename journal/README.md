@@ -372,11 +372,15 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [batch-resend-confirms-other-deletion](bugs/batch-resend-confirms-other-deletion.md): A batch's resend confirmed a deletion by its sibling's record.
 - [both-restarted-partners-stay-unpinned](bugs/both-restarted-partners-stay-unpinned.md): A crash stopped the shards if both remaining processes had restarted early in an outage.
 - [cancel-confirms-reverted-commit](bugs/cancel-confirms-reverted-commit.md): CancelTransaction confirmed a large commit that a restore had reverted.
+- [cancel-ignores-deleted-table](bugs/cancel-ignores-deleted-table.md): `transaction cancel` ignored a deleted idempotency table.
 - [cancel-misses-idempotency-tables](bugs/cancel-misses-idempotency-tables.md): `transaction cancel` missed idempotency tables.
 - [catalog-responses-oom](bugs/catalog-responses-oom.md): Concurrent ListAccessKeys requests made a node run out of memory.
 - [catch-up-loses-archive](bugs/catch-up-loses-archive.md): An archiver that resumed in time lost its pause during the catch-up.
+- [catch-up-reads-one-span](bugs/catch-up-reads-one-span.md): A catch-up from the disk sent one span for each period of the loop.
+- [checked-item-never-expires](bugs/checked-item-never-expires.md): An expired item that was checked continuously was never deleted.
 - [child-shard-id-sorts-too-low](bugs/child-shard-id-sorts-too-low.md): Flink never found the child of a second split.
 - [clock-step-restores-old-state](bugs/clock-step-restores-old-state.md): After a brief clock error, restores returned an old state.
+- [closed-ledger-completes-read](bugs/closed-ledger-completes-read.md): A node ended when a replica closed while it exported its ledger.
 - [closed-shard-end-skips-records](bugs/closed-shard-end-skips-records.md): Two rules for a shard's end lost its records.
 - [closed-streams-exhaust-heap](bugs/closed-streams-exhaust-heap.md): Disabled streams stayed in the heap until no node could start.
 - [completed-restore-rewinds-latest](bugs/completed-restore-rewinds-latest.md): A restore of `latest` repeated an earlier, complete restore.
@@ -413,7 +417,9 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [example-skips-unwritten-output](bugs/example-skips-unwritten-output.md): A stream position was saved beyond the stored output.
 - [export-errors-omit-cause](bugs/export-errors-omit-cause.md): Irregular exports were refused without their cause.
 - [f13-purge-omits-outdated-replicas](bugs/f13-purge-omits-outdated-replicas.md): F13: a purge did not name the copies that it cannot reach.
+- [failed-index-counts-capacity](bugs/failed-index-counts-capacity.md): `ConsumedCapacity` counted a failed index.
 - [flink-abandons-expired-shard](bugs/flink-abandons-expired-shard.md): Flink stopped reading a shard whose position had expired.
+- [former-voter-erases-last-rows](bugs/former-voter-erases-last-rows.md): A former voter erased the last rows of a lost child.
 - [full-access-log-leaks-descriptors](bugs/full-access-log-leaks-descriptors.md): A full disk under the access log leaked file descriptors.
 - [full-disk-restart-drops-stream-records](bugs/full-disk-restart-drops-stream-records.md): New stream records expired at once after full disks and a restart.
 - [full-disk-stalls-stream-reader](bugs/full-disk-stalls-stream-reader.md): A full cluster delivered no transaction, although it committed deletions.
@@ -424,6 +430,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [idle-resolved-timestamp-lags](bugs/idle-resolved-timestamp-lags.md): With many shards on a loop, idle streams lagged.
 - [idle-stripe-loses-piece](bugs/idle-stripe-loses-piece.md): A stripe that closed as idle lost a piece, and its link stalled.
 - [indexed-item-cannot-be-deleted](bugs/indexed-item-cannot-be-deleted.md): A backfill left an item that could be neither deleted nor made smaller.
+- [intact-parent-discards-child-rows](bugs/intact-parent-discards-child-rows.md): An intact parent discards the last rows of a lost child (open).
 - [invalid-requests-unlogged](bugs/invalid-requests-unlogged.md): Invalid requests that named a logged table left no line.
 - [isolated-stream-read-unlogged](bugs/isolated-stream-read-unlogged.md): A node that was cut off served a logged table's stream without logging.
 - [key-add-leaves-key-active](bugs/key-add-leaves-key-active.md): After a lost response, key add left its key active.
@@ -434,6 +441,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [known-n15-change-fails-backup](bugs/known-n15-change-fails-backup.md): A change of a tag, setting or index failed a backup.
 - [known-pinned-quorum](bugs/known-pinned-quorum.md): Two overlapping planned stops kept every shard down.
 - [known-stuck-snapshot](bugs/known-stuck-snapshot.md): A killed backup's snapshot stayed open while leaders changed.
+- [lagging-clock-refuses-at-timestamp](bugs/lagging-clock-refuses-at-timestamp.md): A node whose clock lagged refused `AT_TIMESTAMP`.
 - [lagging-clock-restores-empty-table](bugs/lagging-clock-restores-empty-table.md): A lagging clock made a restore return a later, empty table.
 - [large-records-exhaust-reader](bugs/large-records-exhaust-reader.md): Large records exhausted the heap of stream readers and the archiver.
 - [large-refused-body-fills-log](bugs/large-refused-body-fills-log.md): A refused table change of 15 MB filled the log and delayed its loop.
@@ -446,6 +454,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [limited-key-lists-other-tables](bugs/limited-key-lists-other-tables.md): A key that was limited to one table saw other tables' names.
 - [limited-key-token-lookup-fails](bugs/limited-key-token-lookup-fails.md): A limited key could not look up a token that a unique index had cancelled.
 - [limited-worker-drops-tables](bugs/limited-worker-drops-tables.md): A worker with a limited key removed tables from a backup.
+- [local-restart-ignores-timeout](bugs/local-restart-ignores-timeout.md): A local `cluster restart` waited beyond its timeout.
 - [long-compilation-counts-as-starvation](bugs/long-compilation-counts-as-starvation.md): A long compilation counted as starvation.
 - [long-name-stops-reader](bugs/long-name-stops-reader.md): A long attribute name stopped stream readers and the archiver.
 - [longer-retention-blocks-reader](bugs/longer-retention-blocks-reader.md): A reader without a position failed after the retention was raised.
@@ -460,7 +469,9 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [mistyped-index-key-declines](bugs/mistyped-index-key-declines.md): The Java client declined an order with a mistyped index key.
 - [mixed-encryption-backup-unrestorable](bugs/mixed-encryption-backup-unrestorable.md): A backup of which only some workers had a key completed.
 - [move-target-pins-late](bugs/move-target-pins-late.md): The target of a move in an outage pinned only after 30 s.
+- [moved-log-files-hide-gap](bugs/moved-log-files-hide-gap.md): Moving the access log's files suppressed its `gap` line.
 - [moves-deadlock](bugs/moves-deadlock.md): Moves that waited for a repair kept that repair from starting.
+- [moves-restart-the-outage-timer](bugs/moves-restart-the-outage-timer.md): Moves of both remaining replicas restarted the 30 s before a pin.
 - [moving-items-refuse-read](bugs/moving-items-refuse-read.md): A read was refused for sizes of different moments.
 - [n10-split-waits-for-metadata](bugs/n10-split-waits-for-metadata.md): N10: half of a shard was unavailable if the metadata group failed during a split.
 - [n13-leaders-stay-on-slow-substitute](bugs/n13-leaders-stay-on-slow-substitute.md): N13: shed leaders stayed on a substitute that had become slow.
@@ -473,6 +484,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [n5-archive-index-not-authenticated](bugs/n5-archive-index-not-authenticated.md): N5: the index of an encrypted archive was not authenticated.
 - [n5-manifests-not-authenticated](bugs/n5-manifests-not-authenticated.md): N5: the manifests of an encrypted backup were not authenticated.
 - [new-index-stops-expiry](bugs/new-index-stops-expiry.md): A new index stopped item expiry until the pass ended.
+- [null-limit-refuses-resend](bugs/null-limit-refuses-resend.md): The resend of a committed transaction was refused for its null members.
 - [null-members-stall-loop](bugs/null-members-stall-loop.md): Millions of null members stalled a loop.
 - [old-archiver-damages-signed-period](bugs/old-archiver-damages-signed-period.md): An archiver of 0.4.0 made a signed period unrestorable.
 - [old-index-blocks-archive](bugs/old-index-blocks-archive.md): One damaged byte in an old period blocked every restore and the archiver.
@@ -482,6 +494,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [orderly-stop-loses-log-lines](bugs/orderly-stop-loses-log-lines.md): An orderly stop lost access log lines behind a slow sync.
 - [other-staged-restore-rewinds-latest](bugs/other-staged-restore-rewinds-latest.md): A staged restore of other tables made `latest` an old time.
 - [outage-applies-later-deletion](bugs/outage-applies-later-deletion.md): After an outage, a restore applied a later deletion of a table.
+- [outdated-prediction-declines-transaction](bugs/outdated-prediction-declines-transaction.md): A deposed leader's prediction declined a transaction as too large.
 - [overload-returns-500](bugs/overload-returns-500.md): A sudden overload ended in status 500 instead of refusals.
 - [oversized-reads-delay-writes](bugs/oversized-reads-delay-writes.md): An oversized read that also named an absent item copied all its items.
 - [partial-vouching-blocks-recovery](bugs/partial-vouching-blocks-recovery.md): With five replicas, a voter that stopped during an outage waited for an absent one.
@@ -493,6 +506,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [proxy-timeout-stops-reader](bugs/proxy-timeout-stops-reader.md): A proxy's status 408 stopped a stream reader.
 - [purge-ends-before-quarantine-sync](bugs/purge-ends-before-quarantine-sync.md): A purge ended before the deletion of a `damaged` directory was synced.
 - [purge-keeps-backfill-cursor](bugs/purge-keeps-backfill-cursor.md): A deleted item's key survived every purge after a split during a backfill.
+- [purge-misses-emptied-disk](bugs/purge-misses-emptied-disk.md): `purge` missed a disk that was emptied before its node's first rotation.
 - [purge-names-finished-backup](bugs/purge-names-finished-backup.md): `purge` named the snapshot of a backup that had ended.
 - [purge-waits-for-removed-node](bugs/purge-waits-for-removed-node.md): purge kept waiting for a node that was removed.
 - [purged-table-blocks-restore](bugs/purged-table-blocks-restore.md): A restore refused the lifetime of a table that was purged during a pause of the archiver.
@@ -507,6 +521,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [recovery-during-move](bugs/recovery-during-move.md): A recovery missed or stalled a shard that had moved.
 - [recovery-empties-grandchild](bugs/recovery-empties-grandchild.md): A recovery restarted a shard empty, although its grandparent had the rows.
 - [recovery-ignores-older-replica](bugs/recovery-ignores-older-replica.md): A recovery restarted a child empty, and erased an older replica that had its rows.
+- [recovery-ignores-quarantine](bugs/recovery-ignores-quarantine.md): `cluster recover` reads no quarantined state (open).
 - [recovery-keeps-purged-table](bugs/recovery-keeps-purged-table.md): A recovery brought the rows of a purged table back.
 - [recovery-lacks-split](bugs/recovery-lacks-split.md): After a recovery, half of a range had no shard.
 - [recovery-misses-added-node](bugs/recovery-misses-added-node.md): `cluster recover` failed if a node was added meanwhile.
@@ -515,6 +530,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [recovery-revokes-last-admin-key](bugs/recovery-revokes-last-admin-key.md): A recovery revoked the last admin key.
 - [recovery-skips-obsolete-voter](bugs/recovery-skips-obsolete-voter.md): `cluster recover` skipped a shard with one intact, one empty and one obsolete disk.
 - [recovery-uses-stale-map-file](bugs/recovery-uses-stale-map-file.md): A recovery replaced the surviving metadata replica by an older map file.
+- [recovery-waits-for-obsolete-voter](bugs/recovery-waits-for-obsolete-voter.md): `cluster recover` waited silently for an obsolete replica.
 - [refused-batch-applies-after-undeletion](bugs/refused-batch-applies-after-undeletion.md): A batch was refused although a delayed transmission could still apply.
 - [refused-batch-applies-writes](bugs/refused-batch-applies-writes.md): A batch that got ValidationException applied its other writes.
 - [refused-change-resend-gets-500](bugs/refused-change-resend-gets-500.md): The resend of an invalid table update got status 500.
@@ -535,6 +551,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [restart-accepts-lowered-memory](bugs/restart-accepts-lowered-memory.md): `cluster restart` stopped a node whose lowered memory could not replay its log.
 - [restart-accepts-unusable-config](bugs/restart-accepts-unusable-config.md): `cluster restart` stopped a node whose directories were unusable.
 - [restart-accepts-used-port](bugs/restart-accepts-used-port.md): A restart stopped a node whose new address was in use.
+- [restart-accepts-used-wildcard](bugs/restart-accepts-used-wildcard.md): A restart stopped a node whose new wildcard address was partly in use.
 - [restart-with-full-disk](bugs/restart-with-full-disk.md): `cluster restart` stopped all writes while a disk was full.
 - [restart-with-invalid-tls-files](bugs/restart-with-invalid-tls-files.md): `cluster restart` stopped a node that could not start again.
 - [restarted-isolated-node-stalls-reader](bugs/restarted-isolated-node-stalls-reader.md): A node that restarted while cut off reported no new records.
@@ -560,6 +577,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [signal-truncates-stream-line](bugs/signal-truncates-stream-line.md): SIGTERM ended stream read inside a line.
 - [simulator-errors-and-weak-checks](bugs/simulator-errors-and-weak-checks.md): Errors of the simulator, and checks that had become weaker.
 - [simultaneous-reboots-wait-for-dead-learner](bugs/simultaneous-reboots-wait-for-dead-learner.md): Voters that rebooted at once waited for the dead target of a move.
+- [site-change-resend-fails](bugs/site-change-resend-fails.md): Every resend of a successful `UpdateSite` got status 500.
 - [site-list-stale](bugs/site-list-stale.md): `site list` printed the outdated map of a cut-off node.
 - [site-priority-change-delayed](bugs/site-priority-change-delayed.md): A second `site set` was ignored for a minute or more.
 - [size-confirmation-outlasts-hold](bugs/size-confirmation-outlasts-hold.md): A copy of a busy counter in a large indexed item had no outcome.
@@ -567,6 +585,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [size-margins-decline-transaction](bugs/size-margins-decline-transaction.md): A transaction that enlarged its items had no outcome, or was declined as too large.
 - [skipped-item-update-refused](bugs/skipped-item-update-refused.md): An update of a skipped item was refused if it changed another attribute of the index key.
 - [slow-clock-hides-earlier-records](bugs/slow-clock-hides-earlier-records.md): AT_TIMESTAMP skipped records that preceded a wrong clock.
+- [slow-consumer-ends-stream-read](bugs/slow-consumer-ends-stream-read.md): `stream read` exited as idle while its consumer was slow.
 - [slow-link-stops-reader](bugs/slow-link-stops-reader.md): A slow link stopped stream readers.
 - [slow-tls-link-stops-reader](bugs/slow-tls-link-stops-reader.md): `stream read` delivered nothing over a TLS link of 1 Mbit/s.
 - [split-before-finalize-closes-shard](bugs/split-before-finalize-closes-shard.md): A split before the finalization closed a stream's shard.
