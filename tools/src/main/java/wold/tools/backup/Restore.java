@@ -199,13 +199,18 @@ final class Restore {
     }
 
     private void reportOmittedIndexes(Target target) {
-        List<String> keptNames = target.export().schema().listIndexNames();
+        var restoredIndexes = target.export().schema().getIndexDefinitions();
         target.state().fetchTarget().stream()
-                .flatMap(live -> live.listIndexNames().stream())
-                .filter(indexName -> !keptNames.contains(indexName))
+                .flatMap(live -> live.getIndexDefinitions().entrySet().stream())
+                .filter(index -> !index.getValue().equals(restoredIndexes.get(index.getKey())))
+                .map(Map.Entry::getKey)
                 .forEach(indexName -> log.printf(
-                                "The restored table %s lacks the index %s of the table that it replaces, and any uniqueness that it enforced.%n",
-                                target.name(), indexName)
+                                "The restored table %s lacks the index %s of the table that it replaces, and any uniqueness that it enforced.%s%n",
+                                target.name(),
+                                indexName,
+                                restoredIndexes.containsKey(indexName)
+                                        ? " Its index of that name has another definition."
+                                        : "")
                         .flush());
     }
 

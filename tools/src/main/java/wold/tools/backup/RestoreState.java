@@ -18,6 +18,9 @@ final class RestoreState {
     /** Its value is the export's fingerprint, and for {@code --to-time latest} the selection id and the id of the cut, after spaces. */
     private static final String SOURCE_KEY = "source";
 
+    /** Its value is the export's schema checksum. Release 0.4.0 did not write it. */
+    private static final String SCHEMA_KEY = "schema";
+
     private static final String STAGING_KEY_PREFIX = "staging/";
     private static final String PUBLICATION_KEY_PREFIX = "publication/";
 
@@ -62,6 +65,7 @@ final class RestoreState {
             throw createExistsError(stateTable.name());
         }
         stateTable.getValue(SOURCE_KEY).ifPresent(this::requireFingerprint);
+        stateTable.getValue(SCHEMA_KEY).ifPresent(this::requireSchemaChecksum);
     }
 
     /** Waits while the cluster completes a replacement, whose reply may have been lost. */
@@ -102,12 +106,17 @@ final class RestoreState {
                 SOURCE_KEY,
                 export.computeFingerprint()
                         + (cut != null && cut.isLatest() ? " " + selectionId + " " + cut.formatId() : "")));
+        Optional<String> schemaChecksum = export.computeSchemaChecksum();
+        schemaChecksum.ifPresent(checksum -> requireSchemaChecksum(stateTable.insertValue(SCHEMA_KEY, checksum)));
+        // A staging table of release 0.4.0 can have the schema of another backup, so this prefix excludes it.
+        String keyPrefix = STAGING_KEY_PREFIX
+                + schemaChecksum.map(checksum -> checksum + "/").orElse("");
         // An operator can delete the staging table between runs, and the next generation then starts from the
         // beginning.
         String newName = "";
         int generation = 0;
         for (; staging == null; generation++) {
-            String key = STAGING_KEY_PREFIX + generation;
+            String key = keyPrefix + generation;
             String name = RestoreTables.createStagingName(targetName);
             newName = name;
             String reference =
@@ -258,9 +267,19 @@ final class RestoreState {
 
     private void requireFingerprint(String source) {
         if (!source.split(" ", 2)[0].equals(export.computeFingerprint())) {
-            throw new CommandException(
-                    "table %s has an incomplete restore from another backup or time, or with other keys; finish that, or delete the tables whose names start with %s"
-                            .formatted(targetName, stateTable.name()));
+            throw createOtherSourceError();
         }
+    }
+
+    private void requireSchemaChecksum(String checksum) {
+        if (!export.computeSchemaChecksum().equals(Optional.of(checksum))) {
+            throw createOtherSourceError();
+        }
+    }
+
+    private CommandException createOtherSourceError() {
+        return new CommandException(
+                "table %s has an incomplete restore from another backup or time, or with other keys, indexes or settings; finish that, or delete the tables whose names start with %s"
+                        .formatted(targetName, stateTable.name()));
     }
 }

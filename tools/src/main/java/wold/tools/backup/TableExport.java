@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -84,6 +85,16 @@ public record TableExport(
     String computeFingerprint() {
         return DataFile.computeMd5(JsonFiles.encodeLines(
                 List.of(schema.keys(), cut == null ? files : cut.formatId() + " " + schema.tableId())));
+    }
+
+    /**
+     * Returns a checksum of the table's identity, indexes and settings, in which backups with the same files can differ. Returns nothing for a
+     * cut, which determines them.
+     */
+    Optional<String> computeSchemaChecksum() {
+        return cut == null
+                ? Optional.of(DataFile.computeMd5(JsonFiles.encodeLines(List.of(schema))))
+                : Optional.empty();
     }
 
     /** Returns whether {@code cluster} has made the writes that this export contains, so that it has their outcomes. */

@@ -142,13 +142,34 @@ public record TableSchema(
         return options != null && options.containsKey(INDEX_CREATIONS) ? options.get(INDEX_CREATIONS) : List.of();
     }
 
-    List<String> listIndexNames() {
-        return options == null
-                ? List.of()
-                : Stream.of(INDEX_CREATIONS, LOCAL_INDEXES)
-                        .flatMap(option -> Stream.ofNullable(options.get(option)))
-                        .flatMap(indexes -> indexes.findValuesAsString("IndexName").stream())
-                        .toList();
+    /** What determines the contents and the constraint of an index. */
+    record IndexDefinition(List<KeyAttribute> keys, JsonNode projection, boolean isUnique, boolean isLocal) {}
+
+    /** Returns the global and local indexes by their names. */
+    Map<String, IndexDefinition> getIndexDefinitions() {
+        Map<String, IndexDefinition> indexByName = new TreeMap<>();
+        for (JsonNode request : listIndexCreations()) {
+            JsonNode index = request.at("/GlobalSecondaryIndexUpdates/0/Create");
+            indexByName.put(index.path("IndexName").asString(), parseIndex(request, index, false));
+        }
+        if (options != null && options.containsKey(LOCAL_INDEXES)) {
+            JsonNode request = JsonNodeFactory.instance.objectNode().setAll(options);
+            for (JsonNode index : request.path(LOCAL_INDEXES)) {
+                indexByName.put(index.path("IndexName").asString(), parseIndex(request, index, true));
+            }
+        }
+        return indexByName;
+    }
+
+    /** {@code request} has the definitions of the key attributes of {@code index}. */
+    private static IndexDefinition parseIndex(JsonNode request, JsonNode index, boolean isLocal) {
+        return new IndexDefinition(
+                index.path("KeySchema").findValuesAsString("AttributeName").stream()
+                        .map(attributeName -> findAttribute(request, attributeName))
+                        .toList(),
+                index.path("Projection"),
+                index.path("Unique").asBoolean(false),
+                isLocal);
     }
 
     boolean requiresIdempotency() {

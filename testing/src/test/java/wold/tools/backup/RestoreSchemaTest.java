@@ -1,0 +1,117 @@
+package wold.tools.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Restores of tables that have the same items, and other indexes or settings. */
+class RestoreSchemaTest extends BackupTestBase {
+    @Test
+    void refusesTheStagingTableOfABackupWithOtherSettings() throws IOException {
+        stageEarlierBackup("settings");
+
+        assertThat(runRestore(directory.resolve("later"), "--skip-token-wait").requireFailure())
+                .contains("incomplete restore from another backup");
+
+        assertThat(listTables()).doesNotContain("settings");
+        runRestore(directory.resolve("earlier"), "--skip-token-wait").requireSuccess();
+        assertThat(requiresInvocationId("settings")).isFalse();
+    }
+
+    @Test
+    void publishesNoStagingTableWhoseSchemaIsNotRecorded() throws IOException {
+        stageEarlierBackup("legacy");
+        // The state gets the entries of release 0.4.0.
+        var state = new StateTable(new ClusterClient(client), "legacy.restoring");
+        String keyName = RestoreTables.STATE_KEY.name();
+        for (var item : scanTable(state.name())) {
+            String key = item.path(keyName).path("S").asString();
+            if (key.equals("schema") || key.startsWith("staging/")) {
+                state.cluster()
+                        .callOperation(
+                                "DeleteItem",
+                                Map.of("TableName", state.name(), "Key", Map.of(keyName, item.path(keyName))));
+            }
+            if (key.startsWith("staging/")) {
+                var _ = state.insertValue("staging/0", item.at("/value/S").asString());
+            }
+        }
+
+        runRestore(directory.resolve("later"), "--skip-token-wait").requireSuccess();
+
+        assertThat(requiresInvocationId("legacy")).isTrue();
+        assertThat(scanTable("legacy")).hasSize(3);
+        assertThat(listTables()).noneMatch(name -> name.startsWith("legacy."));
+    }
+
+    @Test
+    void namesAReplacedIndexThatTheBackupDefinesDifferently() {
+        createTable("members");
+        createIndex("uniqueness", "card", false);
+        createIndex("attribute", "city", true);
+        createIndex("unchanged", "account", true);
+        runBackup(directory.resolve("backup"), "--table members").requireSuccess();
+        for (String indexName : List.of("uniqueness", "attribute")) {
+            updateIndex(
+                    Map.of("GlobalSecondaryIndexUpdates", List.of(Map.of("Delete", Map.of("IndexName", indexName)))));
+            while (client.callCluster("DescribeTable", Map.of("TableName", "members"))
+                    .findValuesAsString("IndexName")
+                    .contains(indexName)) {
+                Throttle.sleepFor(Duration.ofMillis(100));
+            }
+            createIndex(indexName, "card", true);
+        }
+
+        assertThat(runRestore(directory.resolve("backup"), "--replace --skip-token-wait")
+                        .requireSuccess())
+                .contains("lacks the index uniqueness", "lacks the index attribute")
+                .doesNotContain("unchanged");
+    }
+
+    private void createIndex(String indexName, String attributeName, boolean isUnique) {
+        updateIndex(Map.of(
+                "AttributeDefinitions",
+                List.of(Map.of("AttributeName", attributeName, "AttributeType", "S")),
+                "GlobalSecondaryIndexUpdates",
+                List.of(Map.of(
+                        "Create",
+                        Map.of(
+                                "IndexName",
+                                indexName,
+                                "KeySchema",
+                                List.of(Map.of("AttributeName", attributeName, "KeyType", "HASH")),
+                                "Projection",
+                                Map.of("ProjectionType", "ALL"),
+                                "Unique",
+                                isUnique)))));
+        GlobalIndexes.awaitBackfills(new ClusterClient(client), "members", new PrintWriter(Writer.nullWriter()));
+    }
+
+    private void updateIndex(Map<String, Object> members) {
+        Map<String, Object> request = new HashMap<>(members);
+        request.put("TableName", "members");
+        new ClusterClient(client).callOperation("UpdateTable", request);
+    }
+
+    private void stageEarlierBackup(String name) throws IOException {
+        importTable(name, createItems(3));
+        runBackup(directory.resolve("earlier"), "--table " + name).requireSuccess();
+        client.callCluster("UpdateTable", Map.of("TableName", name, "InvocationIdRequired", true));
+        runBackup(directory.resolve("later"), "--table " + name).requireSuccess();
+        client.callCluster("DeleteTable", Map.of("TableName", name));
+        runRestore(directory.resolve("earlier"), "--stage-only").requireSuccess();
+    }
+
+    private boolean requiresInvocationId(String name) {
+        return client.callCluster("DescribeTable", Map.of("TableName", name))
+                .requiredAt("/Table/InvocationIdRequired")
+                .asBoolean();
+    }
+}
