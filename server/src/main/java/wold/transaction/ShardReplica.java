@@ -112,6 +112,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
                 new TokenLedger(ledgerPages, store, settings.get().tokenRetentionMillis()),
                 listener,
                 isVersion5Active);
+        state.setVoteListener(roles::recordAppliedVote);
     }
 
     @Override

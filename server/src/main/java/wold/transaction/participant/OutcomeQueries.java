@@ -63,8 +63,11 @@ public final class OutcomeQueries {
     private final MessageSender sender;
     private final TailItems items;
 
-    /** By coordinator shard, the highest qualified index of an attempt that a message has shown to be finished. */
+    /** By coordinator shard, the highest qualified index of an attempt that is finished, or may have finished under an earlier leader. */
     private final Long2LongHashMap finishedIndexByShard = new Long2LongHashMap(0);
+
+    /** By coordinator shard, the highest qualified index of an attempt whose vote a replica of this loop has applied. */
+    private final Long2LongHashMap appliedIndexByShard = new Long2LongHashMap(0);
 
     /** The send time of the writer that is evaluated after all its queries have ended. */
     private @Nullable Long retrySendNanos;
@@ -92,11 +95,22 @@ public final class OutcomeQueries {
 
     /** A delayed copy of the attempt's Prepare can mark its items again, before any watermark covers it. */
     void recordFinishedAttempt(Position attempt) {
-        finishedIndexByShard.put(
-                attempt.shard(),
-                Math.max(
-                        finishedIndexByShard.get(attempt.shard()),
-                        Generations.qualifyIndex(attempt.term(), attempt.index())));
+        raiseIndex(finishedIndexByShard, attempt.shard(), Generations.qualifyIndex(attempt.term(), attempt.index()));
+    }
+
+    void recordAppliedVote(Position attempt) {
+        raiseIndex(appliedIndexByShard, attempt.shard(), Generations.qualifyIndex(attempt.term(), attempt.index()));
+    }
+
+    /** A replica starts to lead. The messages that finished the attempts in its log went to the earlier leaders. */
+    void inheritAppliedVotes() {
+        appliedIndexByShard.forEachLong((shard, index) -> raiseIndex(finishedIndexByShard, shard, index));
+    }
+
+    private static void raiseIndex(Long2LongHashMap indexByShard, long shard, long index) {
+        if (index > indexByShard.get(shard)) {
+            indexByShard.put(shard, index);
+        }
     }
 
     /** Returns a lower bound of the delay on the path between this node, {@code coordinatorId} and {@code gatewayId}, if any. */

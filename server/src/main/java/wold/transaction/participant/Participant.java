@@ -60,7 +60,12 @@ public final class Participant {
         return sweeper;
     }
 
+    public void recordAppliedVote(Position attempt) {
+        outcomeQueries.recordAppliedVote(attempt);
+    }
+
     public void recoverVotes(ShardLeader leader) {
+        outcomeQueries.inheritAppliedVotes();
         long nowNanos = markClock.getNanos();
         for (ShardState.StoredVote stored : leader.state.listVotes()) {
             Vote vote = new Vote(

@@ -71,6 +71,7 @@ public final class ShardState {
     private long decidedIndex;
     private long resolvedIndex;
     private @Nullable Consumer<ItemChange> changeListener;
+    private Consumer<Position> voteListener = _ -> {};
     private boolean closed;
 
     /** A loaded state can show that cluster version 5 is active before this node's map does. */
@@ -121,6 +122,11 @@ public final class ShardState {
     /** {@code newListener} gets each item change that is applied from now on. */
     public void setChangeListener(@Nullable Consumer<ItemChange> newListener) {
         changeListener = newListener;
+    }
+
+    /** {@code newListener} gets the attempt of each vote that is applied from now on. */
+    public void setVoteListener(Consumer<Position> newListener) {
+        voteListener = newListener;
     }
 
     public AppliedStreams getStreams() {
@@ -249,7 +255,7 @@ public final class ShardState {
                         CommandCodec.isYesVote(command) ? PENDING_VOTE : RELEASED_VOTE,
                         command,
                         batchEndIndex);
-                CommandCodec.readVoteAttempt(command);
+                voteListener.accept(CommandCodec.readVoteAttempt(command));
                 timestamps.advanceTo(CommandCodec.readLeadingTimestamp(command));
             }
             case RESOLVE -> applyResolve(term, index, CommandCodec.readResolve(command));

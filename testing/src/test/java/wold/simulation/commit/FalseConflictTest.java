@@ -125,10 +125,6 @@ class FalseConflictTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a leader that has missed the end of an attempt takes a delayed copy of its Prepare for a new attempt",
-            withExceptions = AssertionError.class)
     void appliesWriteAfterAPrepareThatWasDelayedAcrossTwoLeaderChanges() {
         SimulatedMachine participant = scenario.getLeader(REMOTE_SHARD);
         scenario.dropMessages(Scenario.WATERMARK_REPORT);
