@@ -96,8 +96,17 @@ The machine was busy, so those totals do not compare speed.
 **A delayed copy without a watermark.** The `Prepare` of an abandoned attempt marked its items after the token's next attempt was reported, and counted as a new attempt while the watermarks were lost.
 Each loop now remembers the highest attempt of each shard that a `Finalize`, an orphan's release or a later `Prepare` has shown to be finished, and queries the marks up to it. `appliesWriteAfterADelayedPrepareOfAnAbandonedAttemptWithoutAWatermark` failed before.
 
-**Limit.** A node that has had none of these messages and no watermark still takes such a copy for a new attempt, for one replication. That needs, for example, a copy that is delayed while the node loses and regains the shard.
-`appliesWriteAfterAPrepareThatWasDelayedAcrossTwoLeaderChanges` shows it with a delay of 15 s, and is expected to fail. The seeds delay no frame by over 2 s. Only a query for every conflict would exclude it.
+**A delayed copy across leader changes.** Those messages go only to the leader of the time, so a later leader took such a copy for a new attempt. Each loop now also records, by coordinator shard, the highest attempt
+whose vote any of its replicas has applied. When a replica starts to lead, the marks up to those attempts need a query. This only adds queries, and changes no vote, message or format.
+`appliesWriteAfterAPrepareThatWasDelayedAcrossTwoLeaderChanges`, with a delay of 15 s, failed before.
+
+**Cost.** One hash table update for each applied vote. The attempts that are in progress at a leader's start are queried at every leader of that loop.
+
+**Limit.** The record is in memory, and a checkpoint or snapshot has no trace of a dropped vote. A node that loads one, and then sees neither a later attempt nor a watermark of that coordinator shard, still takes the copy for a new attempt, for one replication.
+`appliesWriteAfterAPrepareThatWasDelayedAcrossACheckpointAndARestart` shows it with a delay of 90 s, and is expected to fail. The seeds delay no frame by over 2 s. Two fixes were not built:
+
+- Storing the record changes the format of the shard's state and snapshots, and adds an entry for each pair of shards.
+- A query for every conflict is the failed attempt of [asking the coordinator](#asking-the-coordinator): overlapping writers wait instead of being rejected.
 
 ## N19 cannot be fixed together with L25
 

@@ -13,6 +13,7 @@ import static wold.simulation.Scheduler.SECOND;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,10 +127,25 @@ class FalseConflictTest {
 
     @Test
     void appliesWriteAfterAPrepareThatWasDelayedAcrossTwoLeaderChanges() {
+        assertWriteAppliesAfterLeaderChanges(15 * SECOND, _ -> {});
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node that loads a checkpoint has no record of the attempts whose votes were dropped before it",
+            withExceptions = AssertionError.class)
+    void appliesWriteAfterAPrepareThatWasDelayedAcrossACheckpointAndARestart() {
+        assertWriteAppliesAfterLeaderChanges(90 * SECOND, participant -> {
+            scenario.scheduler.runFor(70 * SECOND);
+            participant.killProcess(SECOND);
+        });
+    }
+
+    private void assertWriteAppliesAfterLeaderChanges(long delayNanos, Consumer<SimulatedMachine> onReconnected) {
         SimulatedMachine participant = scenario.getLeader(REMOTE_SHARD);
         scenario.dropMessages(Scenario.WATERMARK_REPORT);
-        scenario.cluster.network.maxFrameAgeNanos = 20 * SECOND;
-        Runnable passPrepares = scenario.delayPreparesAndAnswers(15 * SECOND);
+        scenario.cluster.network.maxFrameAgeNanos = 2 * delayNanos;
+        Runnable passPrepares = scenario.delayPreparesAndAnswers(delayNanos);
         Write first = scenario.createTransaction(key);
         scenario.startWrite(SITE_A, first, _ -> {});
         scenario.scheduler.runFor(20 * MILLISECOND);
@@ -139,6 +155,7 @@ class FalseConflictTest {
         scenario.commitWrite(SITE_A, first);
         scenario.scheduler.runFor(3 * SECOND);
         reconnect.run();
+        onReconnected.accept(participant);
         scenario.waitUntil(
                 "the leader returns", () -> participant.equals(scenario.simulation.inspector.findLeader(REMOTE_SHARD)));
         Write second = scenario.createPlainWrite(key);
