@@ -12,6 +12,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 final class RecordBuffer {
     private final long maxBytes;
     private long retainedBytes;
+    private int entryCount;
 
     /** An undelivered record. Unless {@code hasJson}, {@code record} has only its identity. */
     static final class Entry {
@@ -35,7 +36,12 @@ final class RecordBuffer {
         this.maxBytes = maxBytes;
     }
 
+    int getEntryCount() {
+        return entryCount;
+    }
+
     Entry addRecord(ShardCursor source, StreamRecord record) {
+        entryCount++;
         var entry = new Entry(source, record);
         if (retainedBytes + entry.jsonLength <= maxBytes) {
             retainJson(entry, record);
@@ -47,6 +53,7 @@ final class RecordBuffer {
 
     /** Requires that {@link #loadEntries} has succeeded for {@code entry}. */
     void removeEntry(Entry entry) {
+        entryCount--;
         retainedBytes -= entry.jsonLength;
     }
 

@@ -44,9 +44,18 @@ final class ShardCursor {
 
     /** Returns up to {@code count} records from {@code sequenceNumber} on. Any thread may call it. */
     List<StreamRecord> rereadRecords(String sequenceNumber, int count) throws InterruptedException {
+        return rereadPage("AT_SEQUENCE_NUMBER", sequenceNumber, count);
+    }
+
+    /** Like {@link #rereadRecords}, but without the record with {@code sequenceNumber}. */
+    List<StreamRecord> rereadRecordsAfter(String sequenceNumber, int count) throws InterruptedException {
+        return rereadPage("AFTER_SEQUENCE_NUMBER", sequenceNumber, count);
+    }
+
+    private List<StreamRecord> rereadPage(String iteratorType, String sequenceNumber, int count)
+            throws InterruptedException {
         var cursor = new ShardCursor(stream, shardId, startTimestamp);
-        cursor.iterator =
-                stream.createIterator(shardId, "AT_SEQUENCE_NUMBER", Map.of("SequenceNumber", sequenceNumber));
+        cursor.iterator = stream.createIterator(shardId, iteratorType, Map.of("SequenceNumber", sequenceNumber));
         return requestPages(List.of(cursor), Math.min(count, MAX_PAGE_LIMIT), ResponseBudget.openUnlimited())
                 .get(0)
                 .records();

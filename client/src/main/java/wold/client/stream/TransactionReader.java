@@ -6,12 +6,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -43,6 +48,9 @@ public final class TransactionReader implements AutoCloseable {
     /** Over all shards. A shard that holds back the next transaction can exceed its share. */
     private static final int MAX_BUFFERED_RECORD_COUNT = 200_000;
 
+    /** Further records are kept only as ranges. Shards reach it if they cannot pause, as while a vote is pending. */
+    private static final int MAX_ENTRY_COUNT = 500_000;
+
     private static final int BYTES_PER_RECORD = 500;
 
     // The JSON of undelivered records, of the responses that the threads hold, and of one result of pollTransactions.
@@ -66,7 +74,15 @@ public final class TransactionReader implements AutoCloseable {
     private static final class Shard {
         final ShardCursor cursor;
         final List<RecordBuffer.Entry> records = new ArrayList<>();
+        final List<RecordRange> ranges = new ArrayList<>();
+
+        /** The element of {@code ranges} that ends with the last record that was read. */
+        @Nullable
+        RecordRange openRange;
+
+        /** The JSON of {@code records} and {@code ranges}. */
         long bufferedBytes;
+
         long resolvedTimestamp = -1;
         boolean isPaused;
         boolean isEnded;
@@ -75,6 +91,8 @@ public final class TransactionReader implements AutoCloseable {
             this.cursor = cursor;
         }
     }
+
+    private record ShardRange(Shard shard, RecordRange range) {}
 
     /** A shard that no thread is reading.  */
     private record Read(Shard shard, long dueNanos) implements Delayed {
@@ -90,6 +108,7 @@ public final class TransactionReader implements AutoCloseable {
     }
 
     private final ExecutorService executor = createExecutor();
+    private final ExecutorService rangeExecutor = createExecutor();
     private final DelayQueue<Read> reads = new DelayQueue<>();
 
     /** One thread at a time takes reads, so that they share a request. */
@@ -102,6 +121,7 @@ public final class TransactionReader implements AutoCloseable {
     private final RecordBuffer buffer = new RecordBuffer(MAX_BUFFERED_BYTES);
     private final List<Shard> shards = new ArrayList<>();
     private final int pageLimit;
+    private final int maxEntryCount;
     private StreamPosition position;
 
     /** Every transaction through this timestamp was delivered. */
@@ -116,7 +136,12 @@ public final class TransactionReader implements AutoCloseable {
     private @Nullable Throwable failure;
 
     private TransactionReader(List<TableStream> streams, StreamPosition position) {
+        this(streams, position, MAX_ENTRY_COUNT);
+    }
+
+    TransactionReader(List<TableStream> streams, StreamPosition position, int maxEntryCount) {
         this.position = position;
+        this.maxEntryCount = maxEntryCount;
         deliveredTimestamp = position.completeTimestamp();
         maxInstallTimestamp = deliveredTimestamp;
         for (TableStream stream : streams) {
@@ -201,6 +226,7 @@ public final class TransactionReader implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+        rangeExecutor.shutdownNow();
     }
 
     private List<StreamTransaction> takeTransactions() throws InterruptedException {
@@ -209,6 +235,16 @@ public final class TransactionReader implements AutoCloseable {
         }
         long resolvedTimestamp = computeResolvedTimestamp();
         long lastTimestamp = selectLastTimestamp(limitToInstalledRecords(resolvedTimestamp));
+        if (computeLoadedTimestamp() < lastTimestamp) {
+            loadRanges(lastTimestamp);
+            lastTimestamp =
+                    selectLastTimestamp(Math.min(limitToInstalledRecords(resolvedTimestamp), computeLoadedTimestamp()));
+        }
+        return takeTransactionsThrough(lastTimestamp, resolvedTimestamp);
+    }
+
+    private List<StreamTransaction> takeTransactionsThrough(long lastTimestamp, long resolvedTimestamp)
+            throws InterruptedException {
         resumeShards();
         if (lastTimestamp <= deliveredTimestamp
                 || !buffer.loadEntries(streamEntries(lastTimestamp).toList())) {
@@ -229,7 +265,7 @@ public final class TransactionReader implements AutoCloseable {
         records.sort(ORDER);
         long maxCompleteTimestamp = streamEntries(Long.MAX_VALUE)
                 .mapToLong(entry -> entry.getRecord().commitTimestamp - 1)
-                .reduce(resolvedTimestamp, Math::min);
+                .reduce(Math.min(resolvedTimestamp, computeLoadedTimestamp()), Math::min);
         List<StreamTransaction> transactions = new ArrayList<>();
         for (int start = 0, end = 0; start < records.size(); start = end) {
             StreamRecord first = records.get(start);
@@ -273,6 +309,64 @@ public final class TransactionReader implements AutoCloseable {
         }
         requiredTimestamp = first.installTimestamp;
         return first.commitTimestamp - 1;
+    }
+
+    /** Returns the timestamp through which no range has a record. */
+    private long computeLoadedTimestamp() {
+        return shards.stream()
+                .flatMap(shard -> shard.ranges.stream())
+                .mapToLong(range -> range.getMinCommitTimestamp() - 1)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /**
+     * Replaces the ranges with the earliest records through {@code maxTimestamp} by entries: about one result, but all that have the
+     * earliest commit timestamp. A range that a replica does not have yet stays.
+     */
+    private void loadRanges(long maxTimestamp) throws InterruptedException {
+        List<ShardRange> candidates = shards.stream()
+                .flatMap(shard -> shard.ranges.stream()
+                        .filter(range -> range.getMinCommitTimestamp() <= maxTimestamp)
+                        .map(range -> new ShardRange(shard, range)))
+                .sorted(Comparator.comparingLong(candidate -> candidate.range().getMinCommitTimestamp()))
+                .toList();
+        long firstTimestamp = candidates.get(0).range().getMinCommitTimestamp();
+        long byteCount = 0;
+        List<ShardRange> batch = new ArrayList<>();
+        for (ShardRange candidate : candidates) {
+            if (byteCount >= MAX_RESULT_BYTES && candidate.range().getMinCommitTimestamp() > firstTimestamp) {
+                break;
+            }
+            batch.add(candidate);
+            byteCount += candidate.range().getJsonBytes();
+            if (batch.size() == THREAD_COUNT || byteCount >= MAX_RESULT_BYTES) {
+                loadBatch(batch);
+                batch.clear();
+            }
+        }
+        loadBatch(batch);
+    }
+
+    /** Fetches the ranges concurrently, since each takes round trips between sites. */
+    private void loadBatch(List<ShardRange> batch) throws InterruptedException {
+        List<Future<Optional<List<StreamRecord>>>> results = rangeExecutor.invokeAll(batch.stream()
+                .<Callable<Optional<List<StreamRecord>>>>map(candidate -> candidate.range()::fetchRecords)
+                .toList());
+        for (int index = 0; index < batch.size(); index++) {
+            Shard shard = batch.get(index).shard();
+            RecordRange range = batch.get(index).range();
+            try {
+                results.get(index).get().ifPresent(records -> {
+                    records.forEach(record -> shard.records.add(buffer.addRecord(range.source, record)));
+                    shard.ranges.remove(range);
+                    if (range.equals(shard.openRange)) {
+                        shard.openRange = null;
+                    }
+                });
+            } catch (ExecutionException e) {
+                throw convertFailure(Objects.requireNonNullElse(e.getCause(), e));
+            }
+        }
     }
 
     private void resumeShards() {
@@ -383,13 +477,11 @@ public final class TransactionReader implements AutoCloseable {
     }
 
     private void addPage(Shard shard, ShardPage page, List<ShardCursor> children, long startNanos) {
-
         for (StreamRecord record : page.records()) {
-
             if (position.precedesRecord(record)) {
-                shard.records.add(buffer.addRecord(shard.cursor, record));
-                shard.bufferedBytes += record.getJson().length;
+                addRecord(shard, record);
             } else {
+                shard.openRange = null;
                 maxInstallTimestamp = Math.max(maxInstallTimestamp, record.installTimestamp);
             }
         }
@@ -410,6 +502,22 @@ public final class TransactionReader implements AutoCloseable {
         }
     }
 
+    private void addRecord(Shard shard, StreamRecord record) {
+        shard.bufferedBytes += record.getJson().length;
+        if (buffer.getEntryCount() < maxEntryCount) {
+            shard.records.add(buffer.addRecord(shard.cursor, record));
+            shard.openRange = null;
+            return;
+        }
+        RecordRange range = shard.openRange;
+        if (range == null || range.isFull(pageLimit)) {
+            range = new RecordRange(shard.cursor, record);
+            shard.ranges.add(range);
+            shard.openRange = range;
+        }
+        range.addRecord(record);
+    }
+
     private void replaceShard(Shard parent, List<ShardCursor> children) {
         shards.remove(parent);
         for (ShardCursor cursor : children) {
@@ -420,6 +528,7 @@ public final class TransactionReader implements AutoCloseable {
         }
         Shard lastChild = shards.get(shards.size() - 1);
         lastChild.records.addAll(parent.records);
+        lastChild.ranges.addAll(parent.ranges);
         lastChild.bufferedBytes = parent.bufferedBytes;
     }
 
