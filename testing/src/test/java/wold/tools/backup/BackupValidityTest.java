@@ -309,6 +309,20 @@ class BackupValidityTest extends BackupTestBase {
     }
 
     @Test
+    void failsIfAnotherWorkerRanThePreviousRelease() throws IOException {
+        createTable("releases");
+        Path backup = directory.resolve("backup");
+        String worker = "--table releases --name releases --workers 2 --worker-index ";
+        runBackup(backup, worker + 0).requireSuccess();
+        Path partFile = new BackupDirectory(backup).getPartFile(0, 2);
+        // Release 0.4.0 writes the bare digest.
+        Files.writeString(partFile, Files.readString(partFile).replace("release-0.5:", ""));
+
+        assertThat(runBackup(backup, worker + 1).requireFailure()).contains("the workers run different releases");
+        assertThat(backup.resolve("backup.json")).doesNotExist();
+    }
+
+    @Test
     void failsIfOnlyOneWorkerEncrypts() {
         createTable("mixed");
         Path keyFile = directory.resolve("backup.key");

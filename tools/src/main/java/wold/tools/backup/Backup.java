@@ -124,7 +124,7 @@ public final class Backup {
                                     List.copyOf(tables.values())),
                             tableNames,
                             precedesSnapshot,
-                            lease.getCutDigest(),
+                            BackupPart.RELEASE_PREFIX + lease.getCutDigest(),
                             cipher.getKeyId()),
                     cipher);
             return progress.describeRate();

@@ -28,10 +28,17 @@ record BackupPart(
         boolean precedesSnapshot,
         String cutDigest,
         @JsonSetter(nulls = Nulls.SET) @Nullable String keyId) {
+    /** Precedes {@code cutDigest}, so that release 0.4.0 refuses the part. It would complete the backup with unsigned manifests. */
+    static final String RELEASE_PREFIX = "release-0.5:";
+
     /** Throws unless the parts are of one snapshot, which is not older than all their workers. */
     static BackupManifest mergeParts(List<BackupPart> parts) {
         BackupPart first = parts.getFirst();
         for (BackupPart part : parts) {
+            if (part.cutDigest.startsWith(RELEASE_PREFIX) != first.cutDigest.startsWith(RELEASE_PREFIX)) {
+                throw new CommandException(
+                        "the workers run different releases; delete the directory, and start again with this release for all");
+            }
             if (!part.describeIdentity().equals(first.describeIdentity())) {
                 throw new CommandException("the parts belong to different backups: " + first.describeIdentity()
                         + " and " + part.describeIdentity());
