@@ -6,7 +6,7 @@
 
 **Cause.** It took a table with index keys for one with a sort key, and took the list of a table-limited key for the list of all tables.
 
-**Fix.** It reads `KeySchema`. `ListTables` marks a limited list with `LimitedByAccessKey`, and the command then demands `--token` or `--idempotency-table`. A node of 0.4.0 does not send that member.
+**Fix.** It reads `KeySchema`. With a [limited access key](limited-key-cancel-at-old-node.md), the command demands `--token` or `--idempotency-table`.
 
 **Test.** `ExamplesClusterTest.settlesAKeyOnlyIfEveryIdempotencyTableIsExamined` failed before.
 

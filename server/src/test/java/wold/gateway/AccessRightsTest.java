@@ -221,7 +221,7 @@ class AccessRightsTest {
         useKey("get", "events");
         for (String body : List.of("{}", "{'Limit':1,'ExclusiveStartTableName':'aaa'}")) {
             assertThat(sendRequest("ListTables", body).getJson())
-                    .isEqualTo(GatewayFixture.parseJson("{'TableNames':['events'],'LimitedByAccessKey':true}"));
+                    .isEqualTo(GatewayFixture.parseJson("{'TableNames':['events']}"));
         }
     }
 

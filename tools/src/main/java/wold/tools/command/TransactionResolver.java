@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -212,16 +213,26 @@ final class TransactionResolver {
                 .path("Item");
     }
 
+    /** Nodes of every release deny a limited key a table outside its list, whether or not that table exists. */
+    private void requireAccessToAllTables() {
+        try {
+            var _ = isIdempotencyTable("wold-access-check-" + UUID.randomUUID());
+        } catch (CommandException exception) {
+            throw String.valueOf(exception.getMessage()).startsWith("AccessDeniedException")
+                    ? new CommandException(
+                            "the access key is limited to some tables, so id=" + id
+                                    + " may be a key of an idempotency table that it cannot list. Select --token or --idempotency-table",
+                            exception)
+                    : exception;
+        }
+    }
+
     private List<String> listIdempotencyTables() {
+        requireAccessToAllTables();
         List<String> tables = new ArrayList<>();
         Map<String, ?> request = Map.of();
         while (true) {
             JsonNode page = api.apply("ListTables", request);
-            if (page.has("LimitedByAccessKey")) {
-                throw new CommandException(
-                        "the access key is limited to some tables, so id=" + id
-                                + " may be a key of an idempotency table that it cannot list. Select --token or --idempotency-table");
-            }
             page.path("TableNames")
                     .valueStream()
                     .map(JsonNode::asString)

@@ -91,9 +91,6 @@ public final class TableRequests {
             json.writeArrayPropertyStart("TableNames");
             names.stream().limit(limit).forEach(json::writeString);
             json.writeEndArray();
-            if (!call.getAccessKey().rights().tableNames().isEmpty()) {
-                json.writeBooleanProperty("LimitedByAccessKey", true);
-            }
             if (names.size() > limit) {
                 json.writeStringProperty("LastEvaluatedTableName", names.get(limit - 1));
             }
