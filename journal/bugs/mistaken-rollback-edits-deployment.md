@@ -21,6 +21,7 @@ The command names each key that it comments out. It changes no host, and `wold r
 
 No command changed data that it had not verified. But in the last state, the output told the operator to empty every data directory that was not restored, which meant all of them.
 It now asks for that only after `wold rollback` has bound a copy, and otherwise says to undo the edits.
+The manual at first gave that remedy for a local cluster too, whose data the command has bound to the new id. A model tester of the fixes showed that (`rollback_remedy_stops_local_cluster`).
 
 **Tests.** `RollbackCommandTest.refusesADeploymentThatNoEarlierReleaseHasCreated` failed before. `asksToEmptyDataDirectoriesOnlyAfterACopyIsBound` checks the output.
 
