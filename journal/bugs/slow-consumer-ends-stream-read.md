@@ -6,8 +6,8 @@
 
 **Cause.** The time for which the flush blocked counted as idle.
 
-**Fix.** Only the time in consecutive empty polls counts.
+**Fix.** Only the time in consecutive empty polls counts, and of each at most its timeout. A model tester of the first fix, which lacked that limit, showed the same exit after a pause of the process (`paused_reader_exits_idle`).
 
-**Test.** `ExamplesClusterTest.excludesABlockedOutputFromTheIdleTimeOfStreamRead` failed before.
+**Test.** `ExamplesClusterTest.excludesABlockedOutputFromTheIdleTimeOfStreamRead` and `excludesAPauseOfStreamReadFromItsIdleTime` failed before.
 
 **Cost.** None.

@@ -239,6 +239,30 @@ class ExamplesClusterTest {
     }
 
     @Test
+    void excludesAPauseOfStreamReadFromItsIdleTime() throws Exception {
+        createStreamedTable("paused");
+        admin.callCluster("PutItem", Map.of("TableName", "paused", "Item", Map.of("id", Map.of("S", "early"))));
+        List<String> read = new ArrayList<>(createJavaCommand("wold.tools.Main"));
+        Collections.addAll(
+                read, "stream", "read", "--cluster=" + cluster.getClusterFilePath(), "--idle-seconds=8", "paused");
+        Process process = new ProcessBuilder(read)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        assertThat(process.getInputStream().read()).isEqualTo('{');
+
+        runProgram(
+                List.of("sh", "-c", "sleep 0.3; kill -STOP $0; sleep 9; kill -CONT $0; sleep 1", "" + process.pid()));
+        admin.callCluster("PutItem", Map.of("TableName", "paused", "Item", Map.of("id", Map.of("S", "late"))));
+        admin.callCluster(
+                "UpdateTable", Map.of("TableName", "paused", "StreamSpecification", Map.of("StreamEnabled", false)));
+
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)
+                        .lines()
+                        .count())
+                .isEqualTo(2);
+    }
+
+    @Test
     void endsTheOutputOfStreamReadBetweenLines(@TempDir Path directory) throws Exception {
         createStreamedTable("interrupted");
         admin.callCluster(

@@ -27,6 +27,8 @@ import wold.tools.cluster.PrivateFiles;
 
 @Command(name = "stream", description = "Enable and read the streams of tables.")
 public final class StreamCommand {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
     @Command(name = "enable", description = "Start a table's stream.")
     void enableStream(
             @Mixin ClusterFileOption cluster,
@@ -127,9 +129,10 @@ public final class StreamCommand {
         long savedNanos = System.nanoTime();
         while (!reader.isEnded() && idleNanos < maxIdleNanos) {
             long pollNanos = System.nanoTime();
-            List<StreamTransaction> transactions = reader.pollTransactions(Duration.ofSeconds(1));
-            // The time for which a slow consumer blocks the output is not idle.
-            idleNanos = transactions.isEmpty() ? idleNanos + System.nanoTime() - pollNanos : 0;
+            List<StreamTransaction> transactions = reader.pollTransactions(POLL_TIMEOUT);
+            // Neither a blocked output nor a pause of this process is idle time.
+            long waitNanos = Math.min(System.nanoTime() - pollNanos, POLL_TIMEOUT.toNanos());
+            idleNanos = transactions.isEmpty() ? idleNanos + waitNanos : 0;
             for (StreamTransaction transaction : transactions) {
                 output.writeTransaction(transaction);
             }

@@ -24,7 +24,8 @@ final class TransactionOutput {
     private static final int LAST_LINE_TIMEOUT_SECONDS = 10;
 
     /** Unlike System.out, it reports a closed pipe, so the position does not pass unwritten transactions. */
-    private final OutputStream output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+    private final OutputStream output =
+            new BufferedOutputStream(new FailStopOutputStream(new FileOutputStream(FileDescriptor.out)), 1 << 16);
 
     /** Held during each line, and by the shutdown hook until the process ends. */
     private final Lock lineLock = new ReentrantLock(true);
