@@ -10,7 +10,20 @@
 
 **Test.** The two tests `...AfterTheClustersAccount...` of `TransactionReaderTest` and `ArchiveTest` failed before.
 
-**Cost.** None. A running consumer holds the old ARN, and must be restarted.
+**Cost.** None. A running archiver or SDK consumer holds the old ARN, and must be restarted.
 
-**Open.** A reader that starts while the nodes have different values keeps the ARN of its first node, and another node denies it. `TransactionReaderTest.continuesAtANodeWithAnotherAccount` shows that with a mock, and is expected to fail.
-No fix was built. Accepting any account would undo [N2](n2-foreign-arn-acts-on-local-table.md), and a retry at other nodes fails once all have the new value.
+## A reader between two accounts
+
+**Symptom.** While the nodes had different values, `stream read` failed with `AccessDeniedException`.
+
+**Cause.** The reader kept the ARN of its first node, and another node denied it.
+
+**Fix.** The denial names the node's account, also in 0.4.0, so the reader repeats the request with that account. It does so only for an ARN that a node has returned; the caller's ARN of another account is still [refused](n2-foreign-arn-acts-on-local-table.md).
+
+**Failed attempt.** With only that, a reader of three tables took their ARNs from different nodes, and its position's id then matched no configuration: on real processes, four of four could not resume. A reader now gives all its streams the account of the first.
+
+**Tests.** In `TransactionReaderTest`, `continuesAtANodeWithAnotherAccount` and `identifiesItsStreamsWithOneAccountWhileTheNodesDiffer` failed before. `refusesTheCallersArnOfAnotherAccount` guards N2.
+
+**Cost.** A reader that outlives a change sends one denied request for each new iterator.
+
+**Open.** A position's id is a hash of whole ARNs, so the reader can verify it only if its account is the node's or the default. `resumesAtANodeWithoutThePositionsAccount` is expected to fail. An id without the account is the attempt that was undone above.

@@ -85,7 +85,7 @@ final class ShardCursor {
     /** Returns the cursors that continue this ended shard; none if its stream is disabled. */
     List<ShardCursor> openChildren() throws InterruptedException {
         TableStream current = stream.listChildIds(shardId).isEmpty()
-                ? TableStream.describeStream(stream.connection(), stream.arn())
+                ? TableStream.describeKnownStream(stream.connection(), stream.arn())
                 : stream;
         return current.listChildIds(shardId).stream()
                 .map(childId -> new ShardCursor(current, childId, startTimestamp))

@@ -548,6 +548,9 @@ public final class TransactionReader implements AutoCloseable {
         Map<String, TableStream> streamByArn = new TreeMap<>();
         for (String table : tables) {
             TableStream stream = TableStream.describeStream(connection, table);
+            // A position's id needs one account, although the nodes can differ in account_id.
+            stream = stream.copyWithAccountOf(
+                    streamByArn.values().stream().findFirst().orElse(stream));
             streamByArn.put(stream.arn(), stream);
         }
         if (streamByArn.isEmpty()) {

@@ -1,6 +1,7 @@
 package wold.client.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -24,15 +25,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -111,29 +114,80 @@ class TransactionReaderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesAtANodeWithAnotherAccount(boolean alternatesNodes) throws InterruptedException {
+        var requestCount = new AtomicInteger();
+        StreamConnection mixedConnection = createConnectionWithAccounts(_ -> {
+            int index = requestCount.getAndIncrement();
+            return (alternatesNodes ? index % 2 : index) == 0 ? "000000000000" : "123456789012";
+        });
+
+        assertThat(readAll(TransactionReader.openReaderAfter(mixedConnection, List.of("accounts"), 0)))
+                .hasSize(3);
+    }
+
+    @Test
+    void identifiesItsStreamsWithOneAccountWhileTheNodesDiffer() {
+        StreamConnection mixedConnection =
+                createConnectionWithAccounts(request -> request.contains("orders") ? "000000000000" : "123456789012");
+        String arns = formatArn("123456789012", "accounts") + " " + formatArn("123456789012", "orders");
+        var position =
+                StreamPosition.parseText(UUID.nameUUIDFromBytes(arns.getBytes(StandardCharsets.UTF_8)) + "/10/1/10");
+
+        assertThatCode(() -> TransactionReader.resumeReader(mixedConnection, List.of("accounts", "orders"), position)
+                        .close())
+                .doesNotThrowAnyException();
+    }
+
     @Test
     @ExpectedToFail(
-            value = "the reader keeps the ARN of its first node, and a node with another account_id denies that ARN",
-            withExceptions = DynamoDbException.class)
-    void continuesAtANodeWithAnotherAccount() throws InterruptedException {
-        var isFirstRequest = new AtomicBoolean(true);
+            value = "the position's id is a hash of ARNs with an account that the node does not know",
+            withExceptions = IllegalArgumentException.class)
+    void resumesAtANodeWithoutThePositionsAccount() throws InterruptedException {
+        String arn = formatArn("123456789012", "accounts");
+        var position =
+                StreamPosition.parseText(UUID.nameUUIDFromBytes(arn.getBytes(StandardCharsets.UTF_8)) + "/10/1/10");
+
+        assertThat(readAll(TransactionReader.resumeReader(
+                        createConnectionWithAccounts(_ -> "000000000000"), List.of("accounts"), position)))
+                .hasSize(2);
+    }
+
+    @Test
+    void refusesTheCallersArnOfAnotherAccount() {
+        StreamConnection uniformConnection = createConnectionWithAccounts(_ -> "123456789012");
+
+        assertThatThrownBy(() -> TransactionReader.openReaderAfter(
+                        uniformConnection, List.of(formatArn("999999999999", "accounts")), 0))
+                .hasMessageContaining("names another account");
+    }
+
+    /** {@code selectAccountId} maps a request's body to the account_id of the node that answers it. */
+    private StreamConnection createConnectionWithAccounts(UnaryOperator<String> selectAccountId) {
         server.createContext("/accounts", exchange -> {
-            String arn = "arn:aws:dynamodb:wold-1:%s:" + TABLES.get(0);
-            String account = isFirstRequest.getAndSet(false) ? "000000000000" : "123456789012";
             byte[] body = exchange.getRequestBody().readAllBytes();
-            String request = new String(body, StandardCharsets.UTF_8);
-            if (request.contains("TableName")) {
-                sendResponse(exchange, "{'Streams':[{'StreamArn':'" + arn.formatted(account) + "'}]}");
-            } else if (request.contains("StreamArn") && !request.contains(arn.formatted(account))) {
-                sendResponse(exchange, "{'__type':'#AccessDeniedException','message':'The ARN names another account'}");
+            String accountId = selectAccountId.apply(new String(body, StandardCharsets.UTF_8));
+            Map<String, JsonNode> request = JsonNode.parser().parse(body).asObject();
+            if (request.containsKey("TableName")) {
+                String arn = formatArn(accountId, request.get("TableName").text());
+                sendResponse(exchange, "{'Streams':[{'StreamArn':'" + arn + "'}]}");
+            } else if (request.containsKey("StreamArn")
+                    && !request.get("StreamArn").text().contains(accountId)) {
+                sendResponse(
+                        exchange,
+                        "{'__type':'#AccessDeniedException','message':'The ARN names another account than this"
+                                + " cluster\\u0027s account_id " + accountId + "'}");
             } else {
                 exchange.setStreams(new ByteArrayInputStream(body), null);
                 handleRequest(exchange);
             }
         });
+        return createConnection("/accounts");
+    }
 
-        assertThat(readAll(TransactionReader.openReaderAfter(createConnection("/accounts"), List.of("accounts"), 0)))
-                .hasSize(3);
+    private static String formatArn(String accountId, String tableName) {
+        return "arn:aws:dynamodb:wold-1:%s:table/%s/stream/1".formatted(accountId, tableName);
     }
 
     @Test
