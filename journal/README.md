@@ -421,6 +421,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [flink-abandons-expired-shard](bugs/flink-abandons-expired-shard.md): Flink stopped reading a shard whose position had expired.
 - [former-voter-erases-last-rows](bugs/former-voter-erases-last-rows.md): A former voter erased the last rows of a lost child.
 - [full-access-log-leaks-descriptors](bugs/full-access-log-leaks-descriptors.md): A full disk under the access log leaked file descriptors.
+- [full-disk-corrupts-stream-line](bugs/full-disk-corrupts-stream-line.md): `stream read` wrote a corrupt line after a full disk.
 - [full-disk-restart-drops-stream-records](bugs/full-disk-restart-drops-stream-records.md): New stream records expired at once after full disks and a restart.
 - [full-disk-stalls-stream-reader](bugs/full-disk-stalls-stream-reader.md): A full cluster delivered no transaction, although it committed deletions.
 - [goaway-lost-after-early-half-close](bugs/goaway-lost-after-early-half-close.md): An HTTP/2 client that half-closes at once gets no GOAWAY.
@@ -451,6 +452,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [latest-replays-split-parent](bugs/latest-replays-split-parent.md): A LATEST iterator of a split shard returned all old records.
 - [leaders-leave-idle-node](bugs/leaders-leave-idle-node.md): Leaders left an idle node that had just started.
 - [legacy-put-resend-refused](bugs/legacy-put-resend-refused.md): An applied PutItem with a long legacy condition got ValidationException when it was resent.
+- [limited-key-cancel-at-old-node](bugs/limited-key-cancel-at-old-node.md): With a limited key, a node of 0.4.0 let `transaction cancel` revoke a committed order.
 - [limited-key-lists-other-tables](bugs/limited-key-lists-other-tables.md): A key that was limited to one table saw other tables' names.
 - [limited-key-token-lookup-fails](bugs/limited-key-token-lookup-fails.md): A limited key could not look up a token that a unique index had cancelled.
 - [limited-worker-drops-tables](bugs/limited-worker-drops-tables.md): A worker with a limited key removed tables from a backup.
@@ -468,6 +470,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [mistaken-rollback-edits-deployment](bugs/mistaken-rollback-edits-deployment.md): `cluster rollback` changed a deployment that had no copy to return to.
 - [mistyped-index-key-declines](bugs/mistyped-index-key-declines.md): The Java client declined an order with a mistyped index key.
 - [mixed-encryption-backup-unrestorable](bugs/mixed-encryption-backup-unrestorable.md): A backup of which only some workers had a key completed.
+- [mixed-workers-backup-unrestorable](bugs/mixed-workers-backup-unrestorable.md): A backup with workers of two releases was complete, but could not be restored.
 - [move-target-pins-late](bugs/move-target-pins-late.md): The target of a move in an outage pinned only after 30 s.
 - [moved-log-files-hide-gap](bugs/moved-log-files-hide-gap.md): Moving the access log's files suppressed its `gap` line.
 - [moves-deadlock](bugs/moves-deadlock.md): Moves that waited for a repair kept that repair from starting.
@@ -499,6 +502,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [oversized-reads-delay-writes](bugs/oversized-reads-delay-writes.md): An oversized read that also named an absent item copied all its items.
 - [partial-vouching-blocks-recovery](bugs/partial-vouching-blocks-recovery.md): With five replicas, a voter that stopped during an outage waited for an absent one.
 - [paused-node-checkpoint-lacks-table](bugs/paused-node-checkpoint-lacks-table.md): A pause of a node gave a checkpoint a new timestamp with old tables.
+- [pending-vote-exhausts-reader](bugs/pending-vote-exhausts-reader.md): The stream reader ran out of memory after an outage of some shards.
 - [pending-write-refuses-read](bugs/pending-write-refuses-read.md): Pending writes refused a small read as too large.
 - [pin-agreement-expires](bugs/pin-agreement-expires.md): A shard never pinned its quorum under short heartbeats.
 - [plain-resend-after-table-change](bugs/plain-resend-after-table-change.md): An applied plain write got "not applied" when it was resent to a deleted or recreated table.
@@ -544,6 +548,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [repeated-recovery-reports-late-time](bugs/repeated-recovery-reports-late-time.md): A repeated recovery printed a time that followed the lost commits.
 - [replace-completes-table-by-table](bugs/replace-completes-table-by-table.md): After a crash, a replacement activated one table every 5 s.
 - [replace-disables-safeguards](bugs/replace-disables-safeguards.md): A replacement silently turned off a table's safeguards.
+- [replace-drops-uniqueness-silently](bugs/replace-drops-uniqueness-silently.md): `--replace` removed a unique constraint without naming it.
 - [replay-omits-index-capacity](bugs/replay-omits-index-capacity.md): A replay omitted the capacity units of a deleted index.
 - [requests-naming-table-unlogged](bugs/requests-naming-table-unlogged.md): Some requests that named a logged table left no line.
 - [restart-accepts-changed-directories](bugs/restart-accepts-changed-directories.md): A restart stopped a node with a dangling link or another data directory.
@@ -560,6 +565,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [restore-guesses-settings](bugs/restore-guesses-settings.md): A restore gave a table the settings of a later time.
 - [restore-guesses-tables-without-events](bugs/restore-guesses-tables-without-events.md): Without table events, a restore took a checkpoint's tables.
 - [restore-resume-with-skipped-item](bugs/restore-resume-with-skipped-item.md): A restore could not resume if an index had skipped an item.
+- [restore-resumes-other-backup](bugs/restore-resumes-other-backup.md): A restore published the indexes and settings of another backup.
 - [restore-states-purge-replaced-tables](bugs/restore-states-purge-replaced-tables.md): The state tables of a large restore purged the tables that it had replaced.
 - [resumed-restore-ignores-recovery](bugs/resumed-restore-ignores-recovery.md): A resumed restore reported success for a table that `cluster recover` had partly emptied.
 - [reverted-transaction-confirmed](bugs/reverted-transaction-confirmed.md): The resend of a transaction that a restore had reverted was confirmed.

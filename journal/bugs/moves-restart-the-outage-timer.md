@@ -17,3 +17,6 @@ there show that a short outage pins nothing. With only this change, the seed has
 
 **Cost.** A new message, which needs cluster version 5. If all notices are lost, the target measures as before. If its partner crashes and the absent site returns, the shard waits for that partner from the end of the move on.
 [A crash during the move itself](crash-during-move-in-outage.md) is still open.
+
+**A gap in that fix.** A model tester of the fixes showed that a target forgot the absence if its snapshot lasted over 5 s (`slow_move_loses_absence`). Until it has the log, it monitors the shard's initial voters,
+and a loop drops its measurement of a node that no replica monitors. The target now monitors each noticed node until it is a voter. `commitsAfterACrashAfterSlowMovesInBothOtherSites` failed before.

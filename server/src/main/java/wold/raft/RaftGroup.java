@@ -267,7 +267,7 @@ public final class RaftGroup implements Replica {
         return state == ReplicaState.LOADING;
     }
 
-    boolean isRemoved() {
+    public boolean isRemoved() {
         return state == ReplicaState.REMOVED;
     }
 
@@ -573,6 +573,7 @@ public final class RaftGroup implements Replica {
         if ((isReady() || isObsolete()) && loop.placement.isAbandoned(shard)) {
             lifecycle.removeReplica(configuration);
         }
+        quorumPin.monitorNoticedNodes();
         if (isReady()) {
             monitorVoters();
             quorumPin.runMaintenance();

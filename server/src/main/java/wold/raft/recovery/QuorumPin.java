@@ -4,7 +4,9 @@ import static wold.runtime.PeerStatus.NO_NODE;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import wold.codec.ByteReader;
 import wold.raft.RaftGroup;
 import wold.raft.RaftHost;
@@ -48,6 +50,9 @@ public final class QuorumPin {
     private final Map<Integer, PinReply> repliesByNodeId = new TreeMap<>();
 
     private final Map<Integer, Agreement> agreementsByNodeId = new TreeMap<>();
+
+    /** The nodes that an {@code AbsenceNotice} has named. */
+    private final Set<Integer> noticedIds = new TreeSet<>();
 
     /** The quorum that the queries with {@code nonce} have named. */
     private List<Integer> queriedIds = List.of();
@@ -281,6 +286,21 @@ public final class QuorumPin {
     public void handleAbsenceNotice(int nodeId, long absenceNanos) {
         if (nodeId != loop.nodeId) {
             loop.getPeer(nodeId).inheritAbsence(absenceNanos);
+            noticedIds.add(nodeId);
+        }
+    }
+
+    /** Keeps an inherited absence until this replica is a voter. Before it has the log, its configuration can lack the absent node. */
+    public void monitorNoticedNodes() {
+        if (noticedIds.isEmpty()) {
+            return;
+        }
+        noticedIds.forEach(loop::getPeer);
+        if (group.isRemoved()
+                || (group.isReady()
+                        && !group.isRecovering()
+                        && group.getConfiguration().isVoter(loop.nodeId))) {
+            noticedIds.clear();
         }
     }
 

@@ -144,6 +144,27 @@ class RebootInReplacementTest extends OutageFixture {
         assertCommit();
     }
 
+    /** Until it has the log, a target monitors the initial voters, which do not include node 4. */
+    @Test
+    void commitsAfterACrashAfterSlowMovesInBothOtherSites() {
+        cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
+        cluster.desiredVoters = REPLACEMENT_VOTERS;
+        cluster.runFor(12_000);
+        cluster.getNode(4).crash();
+        cluster.runFor(6_000);
+        cluster.isLost = envelope -> envelope.targetId() >= 5
+                && (envelope.type() == RaftMessage.SNAPSHOT_CHUNK
+                        || (envelope.type() == RaftMessage.APPEND && envelope.body().length > 64));
+        cluster.desiredVoters = new int[] {4, 5, 6};
+        cluster.runFor(12_000);
+        assertThat(getGroup(6).getConfiguration().voters()).doesNotContain(4);
+        cluster.isLost = _ -> false;
+        cluster.runFor(14_000);
+        assertThat(getGroup(6).getConfiguration().voters()).containsExactly(4, 5, 6);
+        rebootNode(6);
+        assertCommit();
+    }
+
     /** Only its stored pin tells each source that the outage has lasted 30 s. */
     @Test
     void commitsAfterACrashAfterMovesFromRestartedNodes() {
