@@ -146,6 +146,7 @@ class FalseConflictTest {
         scenario.dropMessages(Scenario.WATERMARK_REPORT);
         scenario.cluster.network.maxFrameAgeNanos = 2 * delayNanos;
         Runnable passPrepares = scenario.delayPreparesAndAnswers(delayNanos);
+        long fallbackNanos = scenario.scheduler.getNanos() + delayNanos + 2 * SECOND;
         Write first = scenario.createTransaction(key);
         scenario.startWrite(SITE_A, first, _ -> {});
         scenario.scheduler.runFor(20 * MILLISECOND);
@@ -160,10 +161,17 @@ class FalseConflictTest {
                 "the leader returns", () -> participant.equals(scenario.simulation.inspector.findLeader(REMOTE_SHARD)));
         Write second = scenario.createPlainWrite(key);
         var result = new AtomicReference<Result>();
+        var isStarted = new AtomicBoolean();
+        Runnable startSecondWrite = () -> {
+            if (!isStarted.getAndSet(true)) {
+                scenario.startWrite(SITE_A, second, result::set);
+            }
+        };
         scenario.cluster.faultPoints.armFault(
-                (_, name, _) -> name.equals("participant.afterVoteAppended"),
-                _ -> scenario.startWrite(SITE_A, second, result::set));
-        scenario.waitUntil("the delayed Prepare arrives", () -> result.get() != null);
+                (_, name, _) -> name.equals("participant.afterVoteAppended"), _ -> startSecondWrite.run());
+        // A leader that ignores the delayed Prepare appends no vote.
+        scenario.scheduler.scheduleTask(fallbackNanos - scenario.scheduler.getNanos(), startSecondWrite);
+        scenario.waitUntil("the second write ends", () -> result.get() != null);
 
         assertThat(result.get()).isInstanceOf(Result.Written.class);
     }

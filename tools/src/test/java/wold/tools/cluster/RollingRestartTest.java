@@ -81,6 +81,8 @@ class RollingRestartTest {
             Files.writeString(
                     configFile,
                     Files.readString(configFile).replaceFirst("(endpoint = \"[^\"]*:)[0-9]+", "$1" + (basePort + 6)));
+            // The warm-up would count against the same timeout.
+            LocalClusterTest.waitForStatus(cluster, RollingRestart::isHealthy);
             var restart = new RollingRestart(new ClusterDirectory(directory), client, Duration.ofSeconds(15));
 
             assertThatThrownBy(() ->
