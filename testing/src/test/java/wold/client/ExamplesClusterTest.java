@@ -244,14 +244,14 @@ class ExamplesClusterTest {
         admin.callCluster("PutItem", Map.of("TableName", "paused", "Item", Map.of("id", Map.of("S", "early"))));
         List<String> read = new ArrayList<>(createJavaCommand("wold.tools.Main"));
         Collections.addAll(
-                read, "stream", "read", "--cluster=" + cluster.getClusterFilePath(), "--idle-seconds=8", "paused");
+                read, "stream", "read", "--cluster=" + cluster.getClusterFilePath(), "--idle-seconds=15", "paused");
         Process process = new ProcessBuilder(read)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         assertThat(process.getInputStream().read()).isEqualTo('{');
 
         runProgram(
-                List.of("sh", "-c", "sleep 0.3; kill -STOP $0; sleep 9; kill -CONT $0; sleep 1", "" + process.pid()));
+                List.of("sh", "-c", "sleep 0.3; kill -STOP $0; sleep 16; kill -CONT $0; sleep 1", "" + process.pid()));
         admin.callCluster("PutItem", Map.of("TableName", "paused", "Item", Map.of("id", Map.of("S", "late"))));
         admin.callCluster(
                 "UpdateTable", Map.of("TableName", "paused", "StreamSpecification", Map.of("StreamEnabled", false)));
