@@ -153,14 +153,14 @@ All 17 new expected failures were run without their annotation. Only that of `Re
 
 ## Changes after 34d629c1
 
-Another model that had written none of them read the changed tests and the manual's changes through 0e868b92. No test that existed on 34d629c1 became weaker.
+Another model that had written none of them read the changed tests and the manual's changes through 95e23716. No test that existed on 34d629c1 became weaker.
 
 | test | change | verdict |
 | --- | --- | --- |
 | `FalseConflictTest`, delayed `Prepare` | A new expected failure. After its fix, a second one adds a checkpoint and a restart | **Could not pass** if a leader ignored the `Prepare`, since it waited for that vote. Repaired: the write also starts without a vote. It fails with the `Prepare`, and passes without |
 | `RollingRestartTest.limitsTheWaitForALocalNodeToItsTimeout` | New | **Could fail under load:** its 15 s also covered the cluster's warm-up. Repaired: it first waits for a healthy cluster |
 | `ExamplesClusterTest.excludesAPauseOfStreamReadFromItsIdleTime` | New | **Could fail under load:** about 5 s remained for a write and its delivery. Repaired: the idle time is 15 s, and the pause still 1 s longer |
-| `RebootInReplacementTest`, `SplitLossTest`, `MapFenceTest`, `TransactionReaderTest` | An expected failure passes with the same faults | Stricter. The first has six cases instead of one. What remains of the other three bugs has a new expected failure. The last one's mock now names the account in its denial, as the server does |
+| `RebootInReplacementTest`, `SplitLossTest`, `MapFenceTest`, `TransactionReaderTest` | An expected failure passes with the same faults | Stricter. The first has six cases instead of one, and further tests. What remains of the other three bugs has a new expected failure. The last one's mock now names the account in its denial, as the server does |
 | `OpenSeedTest` | Added and deleted | Replaced by a case of `SuspensionTest`, which detects `LEDGER_AGES_BY_SYNCHRONIZED_TIME` |
 | `AccessLogFilesTest` | A new log has no directory, instead of an empty one | Follows 1ca07297; a new case demands a gap for an empty directory |
 | `AccessRightsTest` | `ListTables` has no `LimitedByAccessKey` | Follows 0de46807; still exact. `ExamplesClusterTest` still demands the refusal of a limited key |
@@ -172,7 +172,7 @@ Another model that had written none of them read the changed tests and the manua
 Each new expected failure fails at its last assertion without its annotation. Those of `FalseConflictTest`, `TransactionReaderTest` and the former voter in `SplitLossTest` pass without their trigger.
 Each line of the README's known issues has an expected failure, except the undiagnosed ones, and each expected failure has a line.
 
-On d3863010, all 55 mutations of changed files that name a test are detected, and so are 30 of related files. They ran as compiled overlays.
+On d3863010, all 55 mutations of changed files that name a test are detected, and so are 30 of related files. They ran as compiled overlays. The 19 of pins and `RaftGroup` are also detected on 95e23716.
 Random seeds detect 27 of the 30 others. `EXPIRY_IS_FENCED`, `FINAL_AFTER_DURABLE_VOTES` and `COMMIT_IN_OWN_TERM` had no result after 70 s; the first and last have needed [about 300 seeds](simulator.md) before.
 `READ_WAITS_FOR_COMMIT` fails seed 62 only in that the map stops changing, probably after a read of an uncommitted version. That seed passes without the mutation.
 
