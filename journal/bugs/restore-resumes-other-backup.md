@@ -11,4 +11,7 @@ so a staging table of release 0.4.0 is never taken for verified. A restore to a 
 
 **Test.** `RestoreSchemaTest.refusesTheStagingTableOfABackupWithOtherSettings` and `publishesNoStagingTableWhoseSchemaIsNotRecorded` failed before.
 
-**Cost.** An incomplete restore of a backup or export by 0.4.0 is loaded again. A publication that 0.4.0 made and did not clean up is still recognized by the keys and files alone.
+**Cost.** An incomplete restore of a backup or export by 0.4.0 is loaded again.
+
+**Open.** A publication that 0.4.0 made and did not clean up is still recognized by the keys and files alone (`acceptsNoPublicationWhoseSchemaIsNotRecorded` is expected to fail). No fix was built.
+Refusing every such state would also stop the resumption with the same backup, between the tables of a `--replace`. The live table does not show what was published, since it can have changed.

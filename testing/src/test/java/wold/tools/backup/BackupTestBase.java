@@ -177,4 +177,10 @@ abstract class BackupTestBase {
         Collections.addAll(command, arguments.trim().split(" ", -1));
         return new ProcessBuilder(command).redirectErrorStream(true).start();
     }
+
+    Run runThroughProxy(Path input, String options, InterceptingProxy.Interceptor interceptor) throws IOException {
+        try (var proxy = new InterceptingProxy(client, directory, interceptor)) {
+            return runCommand("restore --cluster %s --input %s %s", proxy.clusterFile, input, options);
+        }
+    }
 }

@@ -605,11 +605,4 @@ class RestoreInterruptionTest extends BackupTestBase {
             return run.get();
         }
     }
-
-    private Run runThroughProxy(Path input, String options, InterceptingProxy.Interceptor interceptor)
-            throws IOException {
-        try (var proxy = new InterceptingProxy(client, directory, interceptor)) {
-            return runCommand("restore --cluster %s --input %s %s", proxy.clusterFile, input, options);
-        }
-    }
 }

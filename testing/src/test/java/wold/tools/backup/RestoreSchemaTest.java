@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of tables that have the same items, and other indexes or settings. */
 class RestoreSchemaTest extends BackupTestBase {
@@ -49,6 +50,31 @@ class RestoreSchemaTest extends BackupTestBase {
         assertThat(requiresInvocationId("legacy")).isTrue();
         assertThat(scanTable("legacy")).hasSize(3);
         assertThat(listTables()).noneMatch(name -> name.startsWith("legacy."));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the state of release 0.4.0 does not show the definition that its run has published",
+            withExceptions = AssertionError.class)
+    void acceptsNoPublicationWhoseSchemaIsNotRecorded() throws IOException {
+        stageEarlierBackup("published");
+        runThroughProxy(
+                directory.resolve("earlier"),
+                "--skip-token-wait",
+                (operation, _) -> InterceptingProxy.refuseIf(operation.equals("DeleteTable")));
+        client.callCluster(
+                "DeleteItem",
+                Map.of(
+                        "TableName",
+                        "published.restoring",
+                        "Key",
+                        Map.of(RestoreTables.STATE_KEY.name(), Map.of("S", "schema"))));
+
+        Run run = runRestore(directory.resolve("later"), "--skip-token-wait");
+
+        assertThat(run.exitCode() != 0 || requiresInvocationId("published"))
+                .as(run.output())
+                .isTrue();
     }
 
     @Test
