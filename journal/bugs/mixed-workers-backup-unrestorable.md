@@ -7,8 +7,10 @@ A last worker of this release without a key likewise completed an encrypted part
 
 **Cause.** 0.4.0 ignores a part's key id and signature, and writes neither. Its manifests are unsigned, although this release's data files demand a signature.
 
-**Fix.** This release prefixes the part's `cutDigest`, which 0.4.0 compares. Whichever worker finishes last refuses the other release's part.
+**Fix.** This release prefixes the part's `cutDigest`, which 0.4.0 compares, with the worker's index. Whichever worker finishes last refuses the other release's part.
 
-**Test.** `BackupValidityTest.failsIfAnotherWorkerRanThePreviousRelease` failed before.
+**Failed attempt.** With one prefix for all workers, the command of 0.4.0 still completed a copy of their directories. A model tester of that fix showed it (`old_command_completes_new_parts`).
+
+**Test.** `BackupValidityTest.failsIfAnotherWorkerRanThePreviousRelease` and `writesPartsThatThePreviousReleaseRefuses` failed before.
 
 **Cost.** Workers of two releases no longer complete a plaintext backup either.

@@ -316,10 +316,24 @@ class BackupValidityTest extends BackupTestBase {
         runBackup(backup, worker + 0).requireSuccess();
         Path partFile = new BackupDirectory(backup).getPartFile(0, 2);
         // Release 0.4.0 writes the bare digest.
-        Files.writeString(partFile, Files.readString(partFile).replace("release-0.5:", ""));
+        Files.writeString(partFile, Files.readString(partFile).replace("worker-0:", ""));
 
         assertThat(runBackup(backup, worker + 1).requireFailure()).contains("the workers run different releases");
         assertThat(backup.resolve("backup.json")).doesNotExist();
+    }
+
+    /** The command of release 0.4.0 completes any parts with equal digests. */
+    @Test
+    void writesPartsThatThePreviousReleaseRefuses() {
+        createTable("digests");
+        String worker = "--table digests --name digests --workers 2 --worker-index ";
+        runBackup(directory, worker + 0).requireSuccess();
+        runBackup(directory, worker + 1).requireSuccess();
+
+        assertThat(List.of(0, 1))
+                .map(index -> JsonFiles.readValue(new BackupDirectory(directory).getPartFile(index, 2), BackupPart.class)
+                        .cutDigest())
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -124,7 +124,7 @@ public final class Backup {
                                     List.copyOf(tables.values())),
                             tableNames,
                             precedesSnapshot,
-                            BackupPart.RELEASE_PREFIX + lease.getCutDigest(),
+                            BackupPart.addWorkerPrefix(options.workerIndex, lease.getCutDigest()),
                             cipher.getKeyId()),
                     cipher);
             return progress.describeRate();

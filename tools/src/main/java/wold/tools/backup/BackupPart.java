@@ -28,14 +28,18 @@ record BackupPart(
         boolean precedesSnapshot,
         String cutDigest,
         @JsonSetter(nulls = Nulls.SET) @Nullable String keyId) {
-    /** Precedes {@code cutDigest}, so that release 0.4.0 refuses the part. It would complete the backup with unsigned manifests. */
-    static final String RELEASE_PREFIX = "release-0.5:";
+    private static final String WORKER_PREFIX = "worker-";
+
+    /** Release 0.4.0 refuses parts whose {@code cutDigest} differs. It would otherwise complete the backup with unsigned manifests. */
+    static String addWorkerPrefix(int workerIndex, String cutDigest) {
+        return WORKER_PREFIX + workerIndex + ":" + cutDigest;
+    }
 
     /** Throws unless the parts are of one snapshot, which is not older than all their workers. */
     static BackupManifest mergeParts(List<BackupPart> parts) {
         BackupPart first = parts.getFirst();
         for (BackupPart part : parts) {
-            if (part.cutDigest.startsWith(RELEASE_PREFIX) != first.cutDigest.startsWith(RELEASE_PREFIX)) {
+            if (part.cutDigest.startsWith(WORKER_PREFIX) != first.cutDigest.startsWith(WORKER_PREFIX)) {
                 throw new CommandException(
                         "the workers run different releases; delete the directory, and start again with this release for all");
             }
@@ -93,7 +97,7 @@ record BackupPart(
 
     private String describeIdentity() {
         return "name=%s, epoch=%d, tables=%s, cutDigest=%s"
-                .formatted(manifest.name(), manifest.epoch(), tableNames.isEmpty() ? "all" : tableNames, cutDigest);
+                .formatted(manifest.name(), manifest.epoch(), tableNames.isEmpty() ? "all" : tableNames, cutDigest.substring(cutDigest.indexOf(':') + 1));
     }
 
     private String describeEncryption() {
