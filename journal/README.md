@@ -514,6 +514,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [purge-names-finished-backup](bugs/purge-names-finished-backup.md): `purge` named the snapshot of a backup that had ended.
 - [purge-waits-for-removed-node](bugs/purge-waits-for-removed-node.md): purge kept waiting for a node that was removed.
 - [purged-table-blocks-restore](bugs/purged-table-blocks-restore.md): A restore refused the lifetime of a table that was purged during a pause of the archiver.
+- [read-ahead-stalls-archiver](bugs/read-ahead-stalls-archiver.md): After an outage, the archiver exited as stalled at every start.
 - [reader-ends-early-at-split](bugs/reader-ends-early-at-split.md): A reader of a disabled stream ended without its transactions.
 - [ready-before-compilation](bugs/ready-before-compilation.md): H3: a node without a warm-up was ready while it still compiled.
 - [reboot-during-replacement](bugs/reboot-during-replacement.md): A reboot during the rebuild of a lost node stopped shards.

@@ -84,6 +84,10 @@ public final class TransactionReader implements AutoCloseable {
         long bufferedBytes;
 
         long resolvedTimestamp = -1;
+
+        /** Whether the last page had records, and announced further ones. */
+        boolean hasBacklog;
+
         boolean isPaused;
         boolean isEnded;
 
@@ -216,6 +220,17 @@ public final class TransactionReader implements AutoCloseable {
     /** Returns the position after all delivered transactions. It also advances without any. */
     public synchronized StreamPosition getPosition() {
         return position;
+    }
+
+    /**
+     * Returns whether the position waits only for records that are being read. That can take long if a transaction was
+     * installed long after its commit, as after an outage.
+     */
+    public synchronized boolean isReadingBacklog() {
+        List<Shard> awaitedShards = shards.stream()
+                .filter(shard -> !shard.isEnded && isAwaited(shard))
+                .toList();
+        return !awaitedShards.isEmpty() && awaitedShards.stream().allMatch(shard -> shard.hasBacklog);
     }
 
     /** Returns whether one of the streams is disabled, and all transactions before that were delivered. */
@@ -405,9 +420,12 @@ public final class TransactionReader implements AutoCloseable {
     }
 
     private boolean mustPause(Shard shard) {
-        return shard.bufferedBytes >= (long) pageLimit * BYTES_PER_RECORD
-                && shard.resolvedTimestamp > deliveredTimestamp
-                && shard.resolvedTimestamp >= requiredTimestamp;
+        return shard.bufferedBytes >= (long) pageLimit * BYTES_PER_RECORD && !isAwaited(shard);
+    }
+
+    /** Returns whether the next transaction needs a further page of {@code shard}. */
+    private boolean isAwaited(Shard shard) {
+        return shard.resolvedTimestamp <= deliveredTimestamp || shard.resolvedTimestamp < requiredTimestamp;
     }
 
     private void readShards() {
@@ -490,6 +508,7 @@ public final class TransactionReader implements AutoCloseable {
             replaceShard(shard, children);
             return;
         }
+        shard.hasBacklog = page.hasMore() && !page.records().isEmpty();
         shard.isEnded = page.nextIterator() == null;
         shard.isPaused = !shard.isEnded && mustPause(shard);
         if (!shard.isEnded && !shard.isPaused) {

@@ -54,6 +54,10 @@ class PendingVoteBacklogTest {
     private volatile int maxPageSize = 1000;
     private volatile int emptyRereadIndex = -1;
     private volatile boolean changesRereadRecords;
+
+    /** Whether shard 0 has no further record yet. */
+    private volatile boolean isVotePending;
+
     private HttpServer server;
 
     @BeforeEach
@@ -136,6 +140,26 @@ class PendingVoteBacklogTest {
         int index = random.nextInt(expected.size());
         assertThat(readAll(StreamPosition.parseText(expected.get(index).split(" ", 2)[0]), maxEntryCount))
                 .isEqualTo(expected.subList(index + 1, expected.size()));
+    }
+
+    /** No position passes the start before the last record of shard 0, which has one record per page. */
+    @Test
+    void distinguishesABacklogFromAVoteThatIsStillPending() throws InterruptedException {
+        createShards(1_000_000, new Random(1), 0);
+        maxPageSize = 1;
+        try (var reader = TransactionReader.openReaderAfter(
+                createConnection(server.getAddress().getPort()), List.of(ARN), 0)) {
+            while (!reader.isReadingBacklog()) {
+                assertThat(reader.pollTransactions(Duration.ofMillis(100))).isEmpty();
+            }
+
+            isVotePending = true;
+            while (reader.isReadingBacklog()) {
+                assertThat(reader.pollTransactions(Duration.ofMillis(100))).isEmpty();
+            }
+
+            assertThat(reader.getPosition().commitTimestamp()).isZero();
+        }
     }
 
     @Test
@@ -240,6 +264,9 @@ class PendingVoteBacklogTest {
         int startIndex = Integer.parseInt(parts[1]);
         boolean isReread = parts[2].equals("reread");
         boolean isEmpty = isReread && rereadCount.getAndIncrement() == emptyRereadIndex;
+        if (shard == 0 && isVotePending) {
+            return "{'Records':[],'ResolvedTimestamp':'0','NextShardIterator':'" + iterator + "'}";
+        }
         long[] timestamps = commitTimestamps[shard];
         int endIndex = Math.min(timestamps.length, startIndex + (isEmpty ? 0 : limit));
         var records = new StringJoiner(",");

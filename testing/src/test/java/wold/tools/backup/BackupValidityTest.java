@@ -331,7 +331,8 @@ class BackupValidityTest extends BackupTestBase {
         runBackup(directory, worker + 1).requireSuccess();
 
         assertThat(List.of(0, 1))
-                .map(index -> JsonFiles.readValue(new BackupDirectory(directory).getPartFile(index, 2), BackupPart.class)
+                .map(index -> JsonFiles.readValue(
+                                new BackupDirectory(directory).getPartFile(index, 2), BackupPart.class)
                         .cutDigest())
                 .doesNotHaveDuplicates();
     }

@@ -298,7 +298,7 @@ public final class Archiver {
                     reportNanos = System.nanoTime();
                 }
                 pending.addAll(reader.pollTransactions(POLL_TIMEOUT));
-                stallDetector.checkPosition(reader.getPosition().commitTimestamp());
+                stallDetector.checkPosition(reader.getPosition().commitTimestamp(), reader.isReadingBacklog());
             }
         }
     }

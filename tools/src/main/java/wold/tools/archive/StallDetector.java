@@ -24,9 +24,9 @@ final class StallDetector {
         firstFailureNanos = null;
     }
 
-    /** Throws if the reader has been at {@code timestamp} for the timeout. */
-    void checkPosition(long timestamp) {
-        if (timestamp != readTimestamp) {
+    /** Throws if the reader has been at {@code timestamp} for the timeout, without a backlog to read. */
+    void checkPosition(long timestamp, boolean isReadingBacklog) {
+        if (timestamp != readTimestamp || isReadingBacklog) {
             readTimestamp = timestamp;
             advanceNanos = clockNanos.getAsLong();
         } else if (clockNanos.getAsLong() - advanceNanos > timeout.toNanos()) {

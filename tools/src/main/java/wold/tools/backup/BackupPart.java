@@ -97,7 +97,11 @@ record BackupPart(
 
     private String describeIdentity() {
         return "name=%s, epoch=%d, tables=%s, cutDigest=%s"
-                .formatted(manifest.name(), manifest.epoch(), tableNames.isEmpty() ? "all" : tableNames, cutDigest.substring(cutDigest.indexOf(':') + 1));
+                .formatted(
+                        manifest.name(),
+                        manifest.epoch(),
+                        tableNames.isEmpty() ? "all" : tableNames,
+                        cutDigest.substring(cutDigest.indexOf(':') + 1));
     }
 
     private String describeEncryption() {

@@ -132,7 +132,7 @@ public final class StreamCommand {
             List<StreamTransaction> transactions = reader.pollTransactions(POLL_TIMEOUT);
             // Neither a blocked output nor a pause of this process is idle time.
             long waitNanos = Math.min(System.nanoTime() - pollNanos, POLL_TIMEOUT.toNanos());
-            idleNanos = transactions.isEmpty() ? idleNanos + waitNanos : 0;
+            idleNanos = transactions.isEmpty() && !reader.isReadingBacklog() ? idleNanos + waitNanos : 0;
             for (StreamTransaction transaction : transactions) {
                 output.writeTransaction(transaction);
             }

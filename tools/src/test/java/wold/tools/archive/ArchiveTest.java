@@ -373,15 +373,29 @@ class ArchiveTest {
         detector.recordFailure(failure);
         for (int timestamp = 1; timestamp < 5; timestamp++) {
             nowNanos.addAndGet(9);
-            detector.checkPosition(timestamp);
+            detector.checkPosition(timestamp, false);
         }
         assertThatThrownBy(() -> detector.recordFailure(failure)).hasMessageContaining("unreadable record");
         detector.recordCheckpoint();
         detector.recordFailure(failure);
         nowNanos.addAndGet(10);
-        detector.checkPosition(4);
+        detector.checkPosition(4, false);
         nowNanos.incrementAndGet();
-        assertThatThrownBy(() -> detector.checkPosition(4)).hasMessageContaining("not advanced beyond timestamp=4");
+        assertThatThrownBy(() -> detector.checkPosition(4, false))
+                .hasMessageContaining("not advanced beyond timestamp=4");
+    }
+
+    @Test
+    void countsNoStallWhileTheReaderHasABacklog() {
+        var nowNanos = new AtomicLong();
+        var detector = new StallDetector(Duration.ofNanos(10), nowNanos::get);
+        detector.checkPosition(4, false);
+        nowNanos.addAndGet(100);
+        detector.checkPosition(4, true);
+        nowNanos.addAndGet(10);
+        detector.checkPosition(4, false);
+        nowNanos.incrementAndGet();
+        assertThatThrownBy(() -> detector.checkPosition(4, false)).hasMessageContaining("not advanced");
     }
 
     @Test
