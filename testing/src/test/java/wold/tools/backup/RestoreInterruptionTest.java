@@ -296,6 +296,25 @@ class RestoreInterruptionTest extends BackupTestBase {
     }
 
     @Test
+    void deletesAStagingTableThatItCreatedAfterAnotherRunHasCompleted() throws IOException {
+        Path export = writeExport("superseded", createItems(1));
+        var isRepeated = new AtomicBoolean();
+        Run earlier = runThroughProxy(export, KEYS, (operation, body) -> {
+            if (operation.equals("CreateTable")
+                    && body.contains("superseded.restoring-")
+                    && !isRepeated.getAndSet(true)) {
+                runImport(export, "").requireSuccess();
+            }
+            return Optional.empty();
+        });
+
+        earlier.requireFailure();
+        assertThat(listTables())
+                .filteredOn(name -> name.startsWith("superseded"))
+                .containsExactly("superseded");
+    }
+
+    @Test
     void printsItsResultBeforeItDeletesItsState() throws IOException {
         Run run = runThroughProxy(
                 writeExport("reported", createItems(1)),

@@ -242,9 +242,17 @@ final class RestoreState {
                                             : ""),
                     exception);
         }
-        return stateTable.insertValue(
-                key,
-                formatReference(TableSchema.fetchSchema(cluster, name).orElseThrow(() -> createDeletedError(name))));
+        String reference =
+                formatReference(TableSchema.fetchSchema(cluster, name).orElseThrow(() -> createDeletedError(name)));
+        try {
+            return stateTable.insertValue(key, reference);
+        } catch (CommandException exception) {
+            // The run that has deleted the state may not have seen this table.
+            if (TableSchema.fetchSchema(cluster, stateTable.name()).isEmpty()) {
+                var _ = cluster.callUnlessError("DeleteTable", Map.of("TableName", name), "ResourceNotFoundException");
+            }
+            throw exception;
+        }
     }
 
     private static String formatReference(TableSchema table) {
