@@ -502,6 +502,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [oversized-reads-delay-writes](bugs/oversized-reads-delay-writes.md): An oversized read that also named an absent item copied all its items.
 - [partial-vouching-blocks-recovery](bugs/partial-vouching-blocks-recovery.md): With five replicas, a voter that stopped during an outage waited for an absent one.
 - [paused-node-checkpoint-lacks-table](bugs/paused-node-checkpoint-lacks-table.md): A pause of a node gave a checkpoint a new timestamp with old tables.
+- [paused-restore-leaves-staging-table](bugs/paused-restore-leaves-staging-table.md): A superseded restore left an empty staging table.
 - [pending-vote-exhausts-reader](bugs/pending-vote-exhausts-reader.md): The stream reader ran out of memory after an outage of some shards.
 - [pending-write-refuses-read](bugs/pending-write-refuses-read.md): Pending writes refused a small read as too large.
 - [pin-agreement-expires](bugs/pin-agreement-expires.md): A shard never pinned its quorum under short heartbeats.

@@ -6,8 +6,10 @@
 
 **Cause.** The time for which the flush blocked counted as idle.
 
-**Fix.** Only the time in consecutive empty polls counts, and of each at most its timeout. A model tester of the first fix, which lacked that limit, showed the same exit after a pause of the process (`paused_reader_exits_idle`).
+**Fix.** Only the time in consecutive empty polls counts, and a poll that takes twice its timeout starts the count again.
 
-**Test.** `ExamplesClusterTest.excludesABlockedOutputFromTheIdleTimeOfStreamRead` and `excludesAPauseOfStreamReadFromItsIdleTime` failed before.
+**Failed attempts.** Model testers of the fixes showed the same exit after a pause of the process when every poll counted whole (`paused_reader_exits_idle`), and after a pause in the last second when each counted for at most its timeout (`late_pause_exits_idle`).
+
+**Test.** `ExamplesClusterTest.excludesABlockedOutputFromTheIdleTimeOfStreamRead` and `excludesAPauseOfStreamReadFromItsIdleTime` failed before. `StreamIdleTimeTest` checks the restart of the count.
 
 **Cost.** None.

@@ -130,9 +130,10 @@ public final class StreamCommand {
         while (!reader.isEnded() && idleNanos < maxIdleNanos) {
             long pollNanos = System.nanoTime();
             List<StreamTransaction> transactions = reader.pollTransactions(POLL_TIMEOUT);
-            // Neither a blocked output nor a pause of this process is idle time.
-            long waitNanos = Math.min(System.nanoTime() - pollNanos, POLL_TIMEOUT.toNanos());
-            idleNanos = transactions.isEmpty() && !reader.isReadingBacklog() ? idleNanos + waitNanos : 0;
+            // The time for which a slow consumer blocks the output is not idle.
+            idleNanos = transactions.isEmpty() && !reader.isReadingBacklog()
+                    ? addEmptyPoll(idleNanos, System.nanoTime() - pollNanos)
+                    : 0;
             for (StreamTransaction transaction : transactions) {
                 output.writeTransaction(transaction);
             }
@@ -143,6 +144,11 @@ public final class StreamCommand {
             }
         }
         savePosition(reader, output, positionFile);
+    }
+
+    /** A poll that has far exceeded its timeout shows a pause of this process, during which transactions may have committed. */
+    static long addEmptyPoll(long idleNanos, long pollDurationNanos) {
+        return pollDurationNanos > 2 * POLL_TIMEOUT.toNanos() ? 0 : idleNanos + pollDurationNanos;
     }
 
     private static void savePosition(TransactionReader reader, TransactionOutput output, @Nullable Path positionFile)
