@@ -577,6 +577,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [rollback-ignores-running-nodes](bugs/rollback-ignores-running-nodes.md): `cluster rollback` took nodes that refused its key for stopped.
 - [rollback-refuses-new-settings](bugs/rollback-refuses-new-settings.md): After a rollback, the earlier release refused the settings of the upgrade.
 - [rollback-resumes-abandoned-history](bugs/rollback-resumes-abandoned-history.md): After a rollback of all disks, the archive continued the abandoned history.
+- [row-files-exhaust-descriptors](bugs/row-files-exhaust-descriptors.md): A rebuilt node with a low open-file limit ran out of descriptors for its row files.
 - [scan-end-key-breaks-boto3](bugs/scan-end-key-breaks-boto3.md): The key that ends a partition made boto3's `Table.scan` throw.
 - [scan-never-leaves-partition](bugs/scan-never-leaves-partition.md): A Scan never left a growing partition.
 - [scan-starves-on-empty-shards](bugs/scan-starves-on-empty-shards.md): A Scan returned no page while two empty shards had pending writes.

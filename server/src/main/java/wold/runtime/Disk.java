@@ -23,6 +23,11 @@ public interface Disk extends AutoCloseable {
     /** Durably deletes a file if it exists. */
     void deleteFile(String name);
 
+    /** Returns how many files may be open at once. */
+    default long getMaxOpenFileCount() {
+        return Long.MAX_VALUE;
+    }
+
     /** Passes the rows of the RocksDB store of data format 1 to {@code consumer}, in key order. */
     default void readFormat1Store(Consumer<Row> consumer) {}
 

@@ -20,6 +20,7 @@ final class FaultyDisk implements Disk {
     StorageException.Kind syncFailureKind = StorageException.Kind.FULL;
     long sequentialRowReadCount;
     long readCount;
+    long maxOpenFileCount = Long.MAX_VALUE;
 
     /** Runs inside each read. */
     Runnable onRead = () -> {};
@@ -53,6 +54,11 @@ final class FaultyDisk implements Disk {
     @Override
     public List<String> listFiles() {
         return delegate.listFiles();
+    }
+
+    @Override
+    public long getMaxOpenFileCount() {
+        return maxOpenFileCount;
     }
 
     @Override

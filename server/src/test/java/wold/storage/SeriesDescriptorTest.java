@@ -50,7 +50,36 @@ class SeriesDescriptorTest {
         assertThat(listOpenStreamFiles(root)).isEmpty();
     }
 
+    @Test
+    void readsMoreRowFilesThanALowLimitLetsItKeepOpen(@TempDir Path root) throws IOException {
+        int rowFileCount = 2;
+        try (var node = new StorageTestNode(
+                root,
+                StorageTestNode.SETTINGS,
+                "cluster",
+                1,
+                1,
+                disk -> disk.maxOpenFileCount = MAX_OPEN_FILE_COUNT + 1)) {
+            for (int index = 1; index <= rowFileCount; index++) {
+                node.commitRecords("record");
+                node.getStore(0).put(new byte[] {0, 0, 0, 1, (byte) index}, new byte[] {(byte) index});
+                node.completeCheckpoint();
+            }
+            assertThat(node.disk.listFiles())
+                    .filteredOn(name -> name.startsWith("rows-"))
+                    .hasSizeGreaterThanOrEqualTo(rowFileCount);
+
+            assertThat(node.readRows(0)).map(row -> (int) row.value()[0]).containsExactly(1, 2);
+            assertThat(listOpenFiles(root, "/rows-")).hasSize(1);
+        }
+        assertThat(listOpenFiles(root, "/rows-")).isEmpty();
+    }
+
     private static Set<Path> listOpenStreamFiles(Path root) throws IOException {
+        return listOpenFiles(root, "/stream-");
+    }
+
+    private static Set<Path> listOpenFiles(Path root, String namePrefix) throws IOException {
         Set<Path> paths = new HashSet<>();
         try (Stream<Path> links = Files.list(Path.of("/proc/self/fd"))) {
             for (Path link : links.toList()) {
@@ -62,7 +91,7 @@ class SeriesDescriptorTest {
             }
         }
         Path realRoot = root.toRealPath();
-        paths.removeIf(path -> !path.startsWith(realRoot) || !path.toString().contains("/stream-"));
+        paths.removeIf(path -> !path.startsWith(realRoot) || !path.toString().contains(namePrefix));
         return paths;
     }
 }

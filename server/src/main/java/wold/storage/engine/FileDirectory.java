@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
@@ -24,6 +25,11 @@ public final class FileDirectory {
     /** A request to a virtual disk costs about 40 µs of CPU, whatever its size. */
     private static final int MAX_IO_BYTES = 1 << 20;
 
+    private static final int MAX_IDLE_SERIES_FILE_COUNT = 128;
+
+    /** Exceeds the number of row files at which checkpoints wait. With a limit this high they all stay open, so a read takes no lock. */
+    private static final int AMPLE_OPEN_FILE_COUNT = 4096;
+
     final FileFormat format;
     final FileFormat unsealedFormat;
     final RecordCipher cipher;
@@ -34,6 +40,7 @@ public final class FileDirectory {
     /** For the {@link SeriesFiles}, whose number has no bound. */
     private final OpenFileCache seriesFileCache;
 
+    private final Function<String, Disk.File> openRowFile;
     private final LongFunction<MemorySegment> allocator;
     private final int ioBufferBytes;
     private final Queue<ByteBuffer> freeIoBuffers = new ConcurrentLinkedQueue<>();
@@ -53,7 +60,11 @@ public final class FileDirectory {
         this.ioBufferBytes = Math.clamp(
                 Long.highestOneBit(context.settings().memoryBytes() / 1024), 4 * format.pageBytes, MAX_IO_BYTES);
         this.disk = context.environment().disk();
-        this.seriesFileCache = new OpenFileCache(disk);
+        this.seriesFileCache = new OpenFileCache(disk, MAX_IDLE_SERIES_FILE_COUNT);
+        long maxOpenFileCount = disk.getMaxOpenFileCount();
+        this.openRowFile = maxOpenFileCount >= AMPLE_OPEN_FILE_COUNT
+                ? disk::openFileWithoutSync
+                : new OpenFileCache(disk, maxOpenFileCount - MAX_IDLE_SERIES_FILE_COUNT)::openFile;
         this.lastFileNumber = new AtomicLong(lastFileNumber);
         this.indexCache = new IndexCache(
                 format, context.environment().allocator(), context.settings().getIndexCacheBytes());
@@ -96,7 +107,7 @@ public final class FileDirectory {
         if (file == null) {
             file = name.startsWith(SortedFile.SERIES_NAME_PREFIX)
                     ? seriesFileCache.openFile(name)
-                    : disk.openFileWithoutSync(name);
+                    : openRowFile.apply(name);
             openFiles.put(name, file);
         }
         return file;

@@ -9,14 +9,14 @@ import wold.runtime.Disk;
 
 /** Provides files that are open only while they are in use, have unsynced writes, or are among the most recently used. Any thread but a loop may call it. */
 final class OpenFileCache {
-    static final int MAX_IDLE_FILE_COUNT = 128;
-
     private final Disk disk;
+    private final long maxIdleFileCount;
 
     /** The open files that may be closed, least recently used first. Its monitor guards the state of all files. */
     private final SequencedSet<CachedFile> idleFiles = new LinkedHashSet<>();
 
-    OpenFileCache(Disk disk) {
+    OpenFileCache(Disk disk, long maxIdleFileCount) {
+        this.maxIdleFileCount = maxIdleFileCount;
         this.disk = disk;
     }
 
@@ -75,6 +75,16 @@ final class OpenFileCache {
         }
 
         @Override
+        public boolean deallocateRange(long offset, long length) {
+            Disk.File file = acquireHandle();
+            try {
+                return file.deallocateRange(offset, length);
+            } finally {
+                releaseHandle();
+            }
+        }
+
+        @Override
         public void sync() {
             useHandle(file -> {
                 file.sync();
@@ -125,7 +135,7 @@ final class OpenFileCache {
                 if (--useCount == 0 && handle != null && !hasUnsyncedWrites) {
                     idleFiles.add(this);
                 }
-                if (idleFiles.size() > MAX_IDLE_FILE_COUNT) {
+                if (idleFiles.size() > maxIdleFileCount) {
                     idleFiles.getFirst().close();
                 }
             }

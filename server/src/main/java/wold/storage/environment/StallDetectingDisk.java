@@ -66,6 +66,11 @@ public final class StallDetectingDisk implements Disk {
     }
 
     @Override
+    public long getMaxOpenFileCount() {
+        return delegate.getMaxOpenFileCount();
+    }
+
+    @Override
     public File openFileWithoutSync(String name) {
         return new MeasuredFile(callOperation(() -> delegate.openFileWithoutSync(name)));
     }

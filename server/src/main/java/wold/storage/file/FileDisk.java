@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static wold.storage.file.Directories.syncDirectory;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -153,6 +155,14 @@ public final class FileDisk implements Disk {
         File file = openFileWithoutSync(name);
         performOperation("open", stateDirectory.resolve(name), () -> syncDirectory(stateDirectory));
         return file;
+    }
+
+    /** A file takes two descriptors, and the files get half of the process's. */
+    @Override
+    public long getMaxOpenFileCount() {
+        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                        .getMaxFileDescriptorCount()
+                / 4;
     }
 
     @Override
