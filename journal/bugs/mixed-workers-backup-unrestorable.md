@@ -10,7 +10,8 @@ A last worker of this release without a key likewise completed an encrypted part
 **Fix.** This release prefixes the part's `cutDigest`, which 0.4.0 compares, with the worker's index. Whichever worker finishes last refuses the other release's part.
 
 **Failed attempt.** With one prefix for all workers, the command of 0.4.0 still completed a copy of their directories. A model tester of that fix showed it (`old_command_completes_new_parts`).
+This release also still completed parts that were all of 0.4.0, although only one was encrypted (`new_command_completes_mixed_old_parts`). It now completes none of 0.4.0.
 
-**Test.** `BackupValidityTest.failsIfAnotherWorkerRanThePreviousRelease` and `writesPartsThatThePreviousReleaseRefuses` failed before.
+**Test.** `BackupValidityTest.failsIfAnotherWorkerRanThePreviousRelease` and `completesNoPartsOfThePreviousRelease` failed before. `writesPartsThatThePreviousReleaseRefuses` checks the prefixes.
 
 **Cost.** Workers of two releases no longer complete a plaintext backup either.

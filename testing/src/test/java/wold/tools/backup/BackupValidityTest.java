@@ -322,6 +322,22 @@ class BackupValidityTest extends BackupTestBase {
         assertThat(backup.resolve("backup.json")).doesNotExist();
     }
 
+    /** Such parts do not show whether their workers had the same key. */
+    @Test
+    void completesNoPartsOfThePreviousRelease() throws IOException {
+        createTable("unmarked");
+        String worker = "--table unmarked --name unmarked --workers 2 --worker-index ";
+        runBackup(directory, worker + 0).requireSuccess();
+        runBackup(directory, worker + 1).requireSuccess();
+        Files.delete(directory.resolve("backup.json"));
+        for (int index = 0; index < 2; index++) {
+            Path partFile = new BackupDirectory(directory).getPartFile(index, 2);
+            Files.writeString(partFile, Files.readString(partFile).replace("worker-" + index + ":", ""));
+        }
+
+        assertThat(runBackup(directory, worker + 1).requireFailure()).contains("the workers run different releases");
+    }
+
     /** The command of release 0.4.0 completes any parts with equal digests. */
     @Test
     void writesPartsThatThePreviousReleaseRefuses() {

@@ -39,7 +39,8 @@ record BackupPart(
     static BackupManifest mergeParts(List<BackupPart> parts) {
         BackupPart first = parts.getFirst();
         for (BackupPart part : parts) {
-            if (part.cutDigest.startsWith(WORKER_PREFIX) != first.cutDigest.startsWith(WORKER_PREFIX)) {
+            // A part of release 0.4.0 does not show its key.
+            if (!part.cutDigest.startsWith(WORKER_PREFIX)) {
                 throw new CommandException(
                         "the workers run different releases; delete the directory, and start again with this release for all");
             }
