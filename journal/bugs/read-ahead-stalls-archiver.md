@@ -10,6 +10,8 @@
 **Fix.** `TransactionReader.isReadingBacklog` is true while every shard that the position waits for has further records to read. Neither command counts that time.
 A shard whose vote is still pending has none, so the archiver still exits during a real outage.
 
-**Tests.** `PendingVoteBacklogTest.distinguishesABacklogFromAVoteThatIsStillPending` checks the reader, and `ArchiveTest` the detector. Only the tester's script covers their use by the commands.
+**Failed attempt.** At first a shard had no backlog before its first page. A model tester of that fix showed both exits when the first pages of 120 or 256 shards were slow (`first_pages_stall_archiver`, `first_pages_exit_idle`).
 
-**Cost.** None.
+**Tests.** `PendingVoteBacklogTest.distinguishesABacklogFromAVoteThatIsStillPending` and `readsABacklogUntilTheFirstPagesHaveArrived` check the reader, and `ArchiveTest` the detector. Only the tester's script covers their use by the commands.
+
+**Cost.** By the code, an archiver whose reads are throttled without end during a backlog no longer exits.

@@ -85,8 +85,8 @@ public final class TransactionReader implements AutoCloseable {
 
         long resolvedTimestamp = -1;
 
-        /** Whether the last page had records, and announced further ones. */
-        boolean hasBacklog;
+        /** Whether the last page had records and announced further ones, or the first has yet to arrive. */
+        boolean hasBacklog = true;
 
         boolean isPaused;
         boolean isEnded;

@@ -51,6 +51,7 @@ class PendingVoteBacklogTest {
 
     private final AtomicInteger rereadCount = new AtomicInteger();
     private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final Object pageMonitor = new Object();
     private volatile int maxPageSize = 1000;
     private volatile int emptyRereadIndex = -1;
     private volatile boolean changesRereadRecords;
@@ -149,8 +150,9 @@ class PendingVoteBacklogTest {
         maxPageSize = 1;
         try (var reader = TransactionReader.openReaderAfter(
                 createConnection(server.getAddress().getPort()), List.of(ARN), 0)) {
-            while (!reader.isReadingBacklog()) {
+            for (int pollCount = 0; pollCount < 10; pollCount++) {
                 assertThat(reader.pollTransactions(Duration.ofMillis(100))).isEmpty();
+                assertThat(reader.isReadingBacklog()).isTrue();
             }
 
             isVotePending = true;
@@ -159,6 +161,19 @@ class PendingVoteBacklogTest {
             }
 
             assertThat(reader.getPosition().commitTimestamp()).isZero();
+        }
+    }
+
+    @Test
+    void readsABacklogUntilTheFirstPagesHaveArrived() throws InterruptedException {
+        createShards(100, new Random(1), 0);
+        // The mock formats no page meanwhile.
+        synchronized (pageMonitor) {
+            try (var reader = TransactionReader.openReaderAfter(
+                    createConnection(server.getAddress().getPort()), List.of(ARN), 0)) {
+                assertThat(reader.pollTransactions(Duration.ofMillis(100))).isEmpty();
+                assertThat(reader.isReadingBacklog()).isTrue();
+            }
         }
     }
 
@@ -228,7 +243,10 @@ class PendingVoteBacklogTest {
                 JsonNode.parser().parse(exchange.getRequestBody()).asObject();
         String response;
         if (request.containsKey("ShardIterators")) {
-            var pages = new StringJoiner(",", "{'Pages':[", "]}");
+            StringJoiner pages;
+            synchronized (pageMonitor) {
+                pages = new StringJoiner(",", "{'Pages':[", "]}");
+            }
             int limit =
                     Math.min(maxPageSize, Integer.parseInt(request.get("Limit").text()));
             request.get("ShardIterators").asArray().forEach(iterator -> pages.add(formatPage(iterator.text(), limit)));
