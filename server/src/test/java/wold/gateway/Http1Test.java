@@ -182,6 +182,16 @@ class Http1Test {
     }
 
     @Test
+    void keepsFewConnectionsBeyondALowLimit() throws IOException {
+        try (Socket _ = openSocket();
+                Socket oldestExcess = openSocket();
+                Socket _ = openSocket();
+                Socket _ = openSocket()) {
+            assertThat(oldestExcess.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
     void delaysRefusalWhileMostRequestsAreRefused() throws IOException {
         assertThat(exchange(formatRequest("Scan", SCAN))).endsWith(SCAN_RESULT);
         server.runOnLoop(() -> server.fixture.database.holding = true);

@@ -21,6 +21,7 @@ final class ConnectionAdmission {
 
     private final Clock clock;
     private final AdmissionPolicy policy;
+    private final int maxReservedCount;
     private long maxWaitNanos;
     private final ArrayDeque<PendingStart> pendingStarts = new ArrayDeque<>();
     private final ArrayDeque<Reservation> reservations = new ArrayDeque<>();
@@ -28,6 +29,8 @@ final class ConnectionAdmission {
     ConnectionAdmission(Clock clock, HttpSettings settings, AdmissionPolicy policy) {
         this.clock = clock;
         this.policy = policy;
+        // The loops' limits share the process's descriptors, so a low limit needs a small reserve.
+        maxReservedCount = Math.clamp(settings.maxConnections() / 8, 2, MAX_RESERVED_CONNECTIONS);
         maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(settings.clientTimeoutMillis());
     }
 
@@ -45,7 +48,7 @@ final class ConnectionAdmission {
     boolean tryReserveConnection(HttpConnection connection) {
         reservations.removeIf(
                 reservation -> !reservation.connection.getChannel().isOpen());
-        if (reservations.size() >= MAX_RESERVED_CONNECTIONS) {
+        if (reservations.size() >= maxReservedCount) {
             var silent = reservations.stream()
                     .filter(reservation -> !reservation.connection.hasProtocol())
                     .findFirst();
