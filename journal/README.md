@@ -416,6 +416,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [encrypted-table-unrestorable](bugs/encrypted-table-unrestorable.md): A table with `SSESpecification` could not be restored without a master key.
 - [entry-waits-deadlock](bugs/entry-waits-deadlock.md): Two transactions waited for each other's index entries until the vote timeout.
 - [example-skips-unwritten-output](bugs/example-skips-unwritten-output.md): A stream position was saved beyond the stored output.
+- [excess-connections-exhaust-descriptors](bugs/excess-connections-exhaust-descriptors.md): Connections beyond the limit used up the descriptors of a node with many loops.
 - [export-errors-omit-cause](bugs/export-errors-omit-cause.md): Irregular exports were refused without their cause.
 - [f13-purge-omits-outdated-replicas](bugs/f13-purge-omits-outdated-replicas.md): F13: a purge did not name the copies that it cannot reach.
 - [failed-index-counts-capacity](bugs/failed-index-counts-capacity.md): `ConsumedCapacity` counted a failed index.
@@ -544,6 +545,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [refused-request-claims-token](bugs/refused-request-claims-token.md): A transaction that was refused during a table's deletion claimed its token.
 - [refused-stamp-outlives-item](bugs/refused-stamp-outlives-item.md): An identical new idempotency item expired without its retention.
 - [rejected-write-declines-transaction](bugs/rejected-write-declines-transaction.md): Another client's rejected write declined a small transaction as too large.
+- [removal-exceeds-simulated-timeout](bugs/removal-exceeds-simulated-timeout.md): A simulated removal of three nodes exceeds the liveness timeout.
 - [remove-node-invalid-address](bugs/remove-node-invalid-address.md): A malformed address in RemoveNode stopped the cluster.
 - [remove-node-null-name](bugs/remove-node-null-name.md): RemoveNode with a null name ended the node.
 - [removed-index-refuses-writes](bugs/removed-index-refuses-writes.md): A removed or failed index still refused writes.

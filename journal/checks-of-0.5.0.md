@@ -28,6 +28,21 @@ CPU time is divided by the timely purchases. The last column covers the whole co
 
 Not measured: the full size, saturation, a run long enough to fill the ledger, TLS, several nodes per site, faults, streams, indexes, large items and backups.
 
+### A quiet host
+
+0.4.0 and 95e23716 ran the first command alternately, without the Python script. No run waited over 1 s for the host's cores, and every audit passed.
+
+| commit | CPU µs per purchase | within 1 s (%) | hot, within 1 s (%) | p50 (ms) | p99 (ms) | failed | refusals / no reply / server errors |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 67.5 | 99.970 | 98.5 | 85.2 | 223 | 264 | 0 / 0 / 0 |
+| 95e23716 | 69.0 | 99.999 | 99.9 | 82.4 | 204 | 3 | 0 / 0 / 0 |
+| 0.4.0 | 65.6 | 99.996 | 99.8 | 82.6 | 216 | 14 | 0 / 0 / 0 |
+| 95e23716 | 71.7 | 99.974 | 98.7 | 82.9 | 293 | 111 | 0 / 8 / 0 |
+| 0.4.0 | 65.7 | 99.994 | 99.7 | 81.5 | 230 | 14 | 0 / 0 / 0 |
+| 95e23716 | 70.4 | 99.975 | 98.8 | 83.8 | 216 | 149 | 0 / 0 / 0 |
+
+**The fixes cost about 7% of CPU time here:** the medians are 70.4 and 65.7 µs, and the ranges do not overlap. The size is uncertain, since other quiet runs of 0.4.0 took 65 to 77 µs. Latency shows no clear difference.
+
 ### Two rates
 
 0.4.0 and 34d629c1 ran alternately on the same kind of machine. Each run offered both rates to one cluster, and every audit passed:
@@ -87,19 +102,45 @@ with three nodes on six cores of a busy machine. Every audit passed.
 | 342c8ad9 to a39b3845 | The 116 reproduction scripts of the known bugs of 0.4.0, some as adapted copies | Passed. `archive/archive_backlog_exceeds_heap` first exceeded its time limit on saturated cores |
 | 977329f8 | 12,000 seeds from 35,000,000 | Passed |
 | bf204fe7 | The upgrade, rollback and finalization under both loads, as on 2c808540 | Passed |
+| a1cf2813 | 30,000 seeds from 20,200,000; on 3e66ed0c, 60,000 from 20,300,000 | Passed. Both runs were stopped for a newer commit |
+| 95e23716 | 100,000 seeds from 20,400,000 | **Two failed.** 20466352 shows [an open bug](bugs/delayed-claim-stops-shard.md), and 20458051 [a limit of the simulator](bugs/removal-exceeds-simulated-timeout.md) |
+| 9d77fb3b | All 241 reproduction scripts, nine as copies, and the 46 API cases | [235 scripts and all cases passed](#reproduction-scripts) |
+| d04d6cba | A cluster of 0.4.0 was upgraded, rolled back, upgraded and finalized under both loads, with a kill, splits, a stream, an index and an archive | Passed |
+| d04d6cba | 55,939 recorded requests under 15 faults and many changes for 200 s, beside an offered 70,000 purchases/s on 24 cores | No violation, and the audit passed. The cluster was overloaded: 56% of the purchases were on time, and it committed 41,000/s |
+| d04d6cba | `wold demo` in a fresh clone. At 3,000 purchases/s, the only leader was killed and started 12 s later | Both audits passed, 99.954% were on time, and 10 of 96,433 failed. On saturated cores, 68, 729 and 84 had failed on d3863010; the 729 are undiagnosed |
 
 The script of L35 passes because its debit is refused, and still fails on a table without `IdempotencyRequired`.
 The answer to an expired position depends on the `User-Agent` of Flink's connector 5, which was read but not run.
 
+### Reproduction scripts
+
+| script | result on 9d77fb3b, beside nine others |
+| --- | --- |
+| `replication/known_l2_old_copy_and_empty_disk` | Shows L2 |
+| `disks/rebuild_exhausts_descriptors` | Showed [a new bug](bugs/row-files-exhaust-descriptors.md), and passes with its fix |
+| `failover/stream_readers_starve_writes`, `stress/h7_control_character_reads` | Exceeded their time limits, as they had on saturated cores on a1cf2813. H7RESULT |
+| `followup/throttled_batch_confirmed_after_replace`, `replication/joint_move_two_empty_disks` | Ended with an error in their setup. Both passed on a1cf2813, and in one rerun on 2b8f7157 beside one other script |
+
+Six copies follow answers that a fix has changed, as their bugs' files say. Three originals pass without reaching their trigger, so copies ran instead:
+`indexes/stale_prediction_starves` and `stress/h8_transact_get_starves` turn `IdempotencyRequired` off, and `users/rollback_ignores_running_nodes` avoids an earlier refusal.
+The search for such scripts was not exhaustive, no second model has read these copies, and no script ran with `--control`.
+
 ## Model testers
 
 Three testers of 0.4.0 found 12 bugs, three of 4dcc7bbd found 11, and five of 42ea9a84 to 07f29cf5 found 17. A reader of the manual found three more.
-Nineteen testers of the fixes found 50, many of them incomplete fixes or regressions. [The README](../README.md#known-issues) lists what remains.
+Three testers of a1cf2813 found six, and no lost write in 580,000 recorded requests.
+Twenty-seven testers of the fixes found 69, many of them incomplete fixes or regressions. [The README](../README.md#known-issues) lists what remains.
 
-No tester has tried 920e1e54, 47b765a1, or the corrections after e95a8899.
+No tester has tried the three corrections after d04d6cba.
 
 ## Leads
 
+- Four conflicts before a finalization had no concurrent writer in their record, and so had 22 with one node on 0.4.0. That fits L25 of 0.4.0, but the rejecting node is unknown.
+- `Peer` keeps its suspicion while no replica monitors it, so a later, short outage may pin a quorum early.
+- At 10 Mbit/s, the resends of a 3 MB transaction once saturated the link for 40 s, and got status 500.
+- `restore --stage-only --omit-sse`, followed by a run without `--omit-sse`, may publish the table without that setting. Resuming a `--to-time` restore of 0.4.0 may keep the settings that it guessed.
+- A superseded restore that pauses twice may still leave a staging table.
+- `purge` may miss a disk that is emptied on a node of 0.4.0.
 - A pause together with a failed link may make the target of a move pin its quorum early.
 - With five replicas and two absent, a second crash 15 s after a rebuild target's start once stopped 3 of 19 shards, on overloaded cores.
 - In one recorded run of 131,000 requests across a finalization, one plain write conflicted although every other writer of its item had its outcome, and no fault was active. Nodes were being added, and tables deleted and undeleted.

@@ -12,4 +12,7 @@
 
 **Test.** `ExamplesClusterTest.excludesABlockedOutputFromTheIdleTimeOfStreamRead` and `excludesAPauseOfStreamReadFromItsIdleTime` failed before. `StreamIdleTimeTest` checks the restart of the count.
 
+**Open.** A pause that makes the last poll take up to 2 s still ends the command without the transactions of that pause (`short_pause_exits_idle`). The position stays right.
+No duration tells such a pause from a slow poll. The exit would have to wait until the position has passed the cluster's time. `StreamIdleTimeTest` has the expected failure.
+
 **Cost.** None.
