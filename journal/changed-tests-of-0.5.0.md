@@ -176,6 +176,10 @@ On d3863010, all 55 mutations of changed files that name a test are detected, an
 Random seeds detect 27 of the 30 others. `EXPIRY_IS_FENCED`, `FINAL_AFTER_DURABLE_VOTES` and `COMMIT_IN_OWN_TERM` had no result after 70 s; the first and last have needed [about 300 seeds](simulator.md) before.
 `READ_WAITS_FOR_COMMIT` fails seed 62 only in that the map stops changing, probably after a read of an uncommitted version. That seed passes without the mutation.
 
+On 9d77fb3b, `FINAL_AFTER_DURABLE_VOTES` and `COMMIT_IN_OWN_TERM` **survived 1,500 seeds**. The default of 20,000 was not run, and `EXPIRY_IS_FENCED` has no result.
+
+Another model read the tests that changed after 100f92c5, without running them. `ArchiveTest`, `BackupValidityTest`, `PendingVoteBacklogTest`, `RestoreInterruptionTest`, `SeriesDescriptorTest` and their fixtures are as strict as before.
+
 ## Other results
 
 - Ten mutations survived their named tests on both b4b46fe8 and 672318cd: `READ_CONFIRMS_TERM`, `SITE_READ_CONFIRMS_TERM`, `RESTORED_LEADER_CONFIRMS_NO_READ`, `FINALIZE_ALWAYS_APPENDS`, `RESTART_SKIPS_CLUSTER_TIME`, `RESTORE_CLUSTER_TIME`, `STALE_CONNECTION_STAYS_STALE`, `FINAL_VOTES_HAVE_OWN_BUDGET`, `TRANSFER_WAITS_FOR_LEADER_SYNC` and `CATCH_UP_CONTINUES_AFTER_READ`. They ran as compiled overlays, not through `testing/mutate`. [Each is detected now](bugs/ten-mutations-survived-their-tests.md).

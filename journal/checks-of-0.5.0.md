@@ -118,12 +118,13 @@ The answer to an expired position depends on the `User-Agent` of Flink's connect
 | --- | --- |
 | `replication/known_l2_old_copy_and_empty_disk` | Shows L2 |
 | `disks/rebuild_exhausts_descriptors` | Showed [a new bug](bugs/row-files-exhaust-descriptors.md), and passes with its fix |
-| `failover/stream_readers_starve_writes`, `stress/h7_control_character_reads` | Exceeded their time limits, as they had on saturated cores on a1cf2813. H7RESULT |
+| `failover/stream_readers_starve_writes`, `stress/h7_control_character_reads` | Exceeded their time limits, as they had on saturated cores on a1cf2813. Both passed in one rerun on 2b8f7157 beside one other script |
 | `followup/throttled_batch_confirmed_after_replace`, `replication/joint_move_two_empty_disks` | Ended with an error in their setup. Both passed on a1cf2813, and in one rerun on 2b8f7157 beside one other script |
 
 Six copies follow answers that a fix has changed, as their bugs' files say. Three originals pass without reaching their trigger, so copies ran instead:
 `indexes/stale_prediction_starves` and `stress/h8_transact_get_starves` turn `IdempotencyRequired` off, and `users/rollback_ignores_running_nodes` avoids an earlier refusal.
-The search for such scripts was not exhaustive, no second model has read these copies, and no script ran with `--control`.
+The search for such scripts was not exhaustive, and no script ran with `--control`. A second model found eight copies as strict as their originals.
+That of `streams/reader_ends_early_at_split` may miss its window, although it shows the bug on 0.4.0.
 
 ## Model testers
 
