@@ -432,6 +432,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [hot-item-blocks-backfill](bugs/hot-item-blocks-backfill.md): A backfill never ended while one item's index key kept changing.
 - [idle-resolved-timestamp-lags](bugs/idle-resolved-timestamp-lags.md): With many shards on a loop, idle streams lagged.
 - [idle-stripe-loses-piece](bugs/idle-stripe-loses-piece.md): A stripe that closed as idle lost a piece, and its link stalled.
+- [idle-stripe-test-precedes-link](bugs/idle-stripe-test-precedes-link.md): `IdleStripeTest` once failed in its setup.
 - [indexed-item-cannot-be-deleted](bugs/indexed-item-cannot-be-deleted.md): A backfill left an item that could be neither deleted nor made smaller.
 - [intact-parent-discards-child-rows](bugs/intact-parent-discards-child-rows.md): An intact parent discards the last rows of a lost child (open).
 - [invalid-requests-unlogged](bugs/invalid-requests-unlogged.md): Invalid requests that named a logged table left no line.

@@ -10,4 +10,6 @@
 
 **Test.** `Http1Test.keepsFewConnectionsBeyondALowLimit` failed before.
 
+**Scripts.** The first passed once, and once had no result within 110 s. The second does not end: the node runs and answers `/ready`, but `cluster start-node` waits for a `DescribeNode`, which a connection beyond the limit cannot send.
+
 **Cost.** With a low limit, a flood of connections displaces a health check that has sent nothing sooner.

@@ -55,10 +55,13 @@ class IdleStripeTest implements Network.Receiver {
         do {
             sendFrame(LARGE_FRAME);
             frames.take();
+            // The first frame can arrive before the sender has read the handshake that creates its link.
             link = senderLoop
-                    .submit(() -> sender.getPool(0).linkById.values().iterator().next())
+                    .submit(() -> sender.getPool(0).linkById.values().stream()
+                            .findFirst()
+                            .orElse(null))
                     .get();
-        } while (listStripes().size() < 4);
+        } while (link == null || listStripes().size() < 4);
     }
 
     @AfterEach
