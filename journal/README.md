@@ -27,6 +27,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 ## Transactions
 
 - [commit-protocol](commit-protocol.md): `Begin` and the votes replicate at the same time, and durable votes fix the outcome.
+- [record-first](record-first.md): A deterministic rewrite saved a third of the CPU, and was rejected.
 - [commit-latency](commit-latency.md): The steps from three round trips to one, each with its gain.
 - [streams](streams.md): Votes capture changes, replicas append them to files that expire whole, and the client merges transactions.
 - [point-in-time-restore](point-in-time-restore.md): One stream of all tables, an ordinary backup as the base, and an offline merge.
@@ -128,6 +129,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 
 - [checks-of-0.5.0](checks-of-0.5.0.md): The cost of the fixes, the upgrade, and what model testers found in the fixes.
 - [time-breakdown](time-breakdown.md): Latency, CPU time and waits of each site at 100,000/s on one machine, beside their limits.
+- [time-breakdown-of-0.5.0](time-breakdown-of-0.5.0.md): The main job at full size on 80 cores, and on 300 small machines, beside its limits.
 - [changed-tests-of-0.5.0](changed-tests-of-0.5.0.md): A second model's reading of every changed test.
 - [promises-of-0.5.0](promises-of-0.5.0.md): The weak or contradictory statements of 0.4.0, and what became of each.
 - [checks-of-0.4.0](checks-of-0.4.0.md): The comparison with 0.3.0, the reproduction scripts, and what independent model testers found.
