@@ -1,6 +1,6 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>wold</groupId><artifactId>wold-parent</artifactId><version>0.5.0</version></parent>
+  <parent><groupId>wold</groupId><artifactId>wold-parent</artifactId><version>0.6.0</version></parent>
   <artifactId>wold-server</artifactId>
 
   <dependencies>

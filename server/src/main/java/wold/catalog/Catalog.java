@@ -32,7 +32,7 @@ public interface Catalog {
 
     TableDeletions getTableDeletions();
 
-    boolean isVersion5Active();
+    boolean isVersion6Active();
 
     /** Returns a time that clocks in two sites have passed, by their last readings, or 0 without a reading of another site. */
     default long getMedianWallMillis() {
@@ -63,8 +63,6 @@ public interface Catalog {
 
     int getNextTableId();
 
-    /** Returns null while the cluster's version records none. */
-    @Nullable
     TableEvents getTableEvents();
 
     void updateArchive(MapCommand.UpdateArchive command, Consumer<MapStatus> callback);

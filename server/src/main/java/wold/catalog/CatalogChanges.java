@@ -31,12 +31,7 @@ public record CatalogChanges(
 
     public Outcome createTable(ClusterMap map, TableDefinition definition, @Nullable StreamView streamView) {
         if (map.tables().containsKey(definition.name())) {
-            // A leader of release 0.4.0 would evict other calls for the many clients that create their tables at each
-            // start.
-            return new Outcome(
-                    map,
-                    MapStatus.ALREADY_EXISTS,
-                    /* recordsCall= */ map.versions().isVersion5Active());
+            return new Outcome(map, MapStatus.ALREADY_EXISTS);
         }
         if (map.nextTableId() + definition.listGlobalIndexes().size() > KeyLayout.MAX_TABLE_ID) {
             return new Outcome(map, MapStatus.LIMIT_EXCEEDED);
@@ -67,11 +62,7 @@ public record CatalogChanges(
         }
         if (update instanceof TableUpdate.StreamChange(StreamView view, var _)) {
             if (!StreamChanges.canChangeStream(map, table.id(), view != null)) {
-                return new Outcome(
-                        map,
-                        map.versions().isVersion5Active()
-                                ? map.streams().getRefusalStatus(table.id())
-                                : MapStatus.ALREADY_EXISTS);
+                return new Outcome(map, map.streams().getRefusalStatus(table.id()));
             }
             return view == null
                     ? Outcome.accept(StreamChanges.markDisabling(map.withTable(changed), table))
@@ -86,9 +77,7 @@ public record CatalogChanges(
     }
 
     private static Outcome refuseInactiveTable(ClusterMap map, @Nullable TableDefinition table) {
-        return new Outcome(
-                map,
-                table != null && map.versions().isVersion5Active() ? MapStatus.IN_TRANSITION : MapStatus.NOT_FOUND);
+        return new Outcome(map, table != null ? MapStatus.IN_TRANSITION : MapStatus.NOT_FOUND);
     }
 
     public ClusterMap completeTransition(ClusterMap map, String name, UUID tableId, State state) {

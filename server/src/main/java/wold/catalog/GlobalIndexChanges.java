@@ -94,32 +94,27 @@ public final class GlobalIndexChanges {
             return map;
         }
         var nextId = new AtomicInteger(getFirstId(generation));
-        boolean isVersion5Active = map.versions().isVersion5Active();
         ClusterMap rebuilt = map;
         for (TableDefinition table : map.tables().values()) {
-            rebuilt = rebuilt.withTable(restartBackfills(table, nextId, isVersion5Active));
+            rebuilt = rebuilt.withTable(restartBackfills(table, nextId));
         }
         List<DeletedTables.Entry> deleted = map.deletedTables().entries().stream()
                 .map(entry -> new DeletedTables.Entry(
-                        restartBackfills(entry.table(), nextId, isVersion5Active),
-                        entry.deletionWallMillis(),
-                        entry.remainingMinutes()))
+                        restartBackfills(entry.table(), nextId), entry.deletionWallMillis(), entry.remainingMinutes()))
                 .toList();
         return rebuilt.withDeletedTables(new DeletedTables(deleted)).withMinNextTableId(nextId.get());
     }
 
-    private static TableDefinition restartBackfills(
-            TableDefinition table, AtomicInteger nextId, boolean isVersion5Active) {
+    private static TableDefinition restartBackfills(TableDefinition table, AtomicInteger nextId) {
         return table.listGlobalIndexes().isEmpty()
                 ? table
                 : raiseVersion(table.withIndexes(table.indexes().stream()
                         .filter(index -> !index.status().isDeleting())
-                        .map(index -> restartBackfill(index, nextId, isVersion5Active))
+                        .map(index -> restartBackfill(index, nextId))
                         .toList()));
     }
 
-    private static IndexDefinition restartBackfill(
-            IndexDefinition index, AtomicInteger nextId, boolean isVersion5Active) {
+    private static IndexDefinition restartBackfill(IndexDefinition index, AtomicInteger nextId) {
         if (!index.isGlobal() || !index.status().isMaintained()) {
             return index;
         }
@@ -130,8 +125,7 @@ public final class GlobalIndexChanges {
                 ? index.withStatus(index.id(), new IndexStatus(IndexStatus.State.FAILED))
                 : index.withStatus(
                         nextId.getAndIncrement(),
-                        new IndexStatus(IndexStatus.State.BACKFILLING)
-                                .withRefusalOfNewKeys(wasEnforced && isVersion5Active));
+                        new IndexStatus(IndexStatus.State.BACKFILLING).withRefusalOfNewKeys(wasEnforced));
     }
 
     /** Returns the first id of the oldest generation whose global indexes {@code map} can still use. It is 0 before the first recovery. */

@@ -31,7 +31,7 @@ public final class IdRetirement {
 
     void runStep() {
         ClusterMap map = context.getMap();
-        if (context.getNanos() < nextRoundNanos || !map.versions().isVersion5Active()) {
+        if (context.getNanos() < nextRoundNanos) {
             return;
         }
         IdRuns ids = findRetiredIds(map);

@@ -153,7 +153,6 @@ final class IndexMaintenance {
                 || (!status.equals(index.status()) && recentlyReportedIds.add(index.id()))) {
             context.scheduleOnce(PROGRESS_INTERVAL_NANOS, () -> recentlyReportedIds.remove(index.id()));
             IndexStatus recorded = status.state() == IndexStatus.State.FAILED
-                            && context.getMap().versions().isVersion5Active()
                     ? status.withState(IndexStatus.State.BACKFILLING)
                     : status;
             updateTable(table, index.id(), current -> GlobalIndexChanges.recordBackfill(current, index.id(), recorded));

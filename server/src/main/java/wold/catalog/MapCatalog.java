@@ -15,7 +15,6 @@ import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableHistory;
 import wold.metadata.AccessKey;
-import wold.metadata.ClusterMap;
 import wold.metadata.DeletedTables;
 import wold.metadata.ExecutedCalls;
 import wold.metadata.MapCommand;
@@ -100,8 +99,8 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public boolean isVersion5Active() {
-        return cache.getMap().versions().isVersion5Active();
+    public boolean isVersion6Active() {
+        return cache.getMap().versions().isVersion6Active();
     }
 
     @Override
@@ -159,10 +158,7 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public void recordCall(String errorType, IntConsumer onApplied, Consumer<MapStatus> callback) {
-        MapCommand command = cache.getMap().versions().isVersion5Active()
-                ? MapCommand.RecordCall.createRefusal(errorType)
-                : new MapCommand.RecordCall();
-        sendCommand(command, status -> {
+        sendCommand(MapCommand.RecordCall.createRefusal(errorType), status -> {
             ExecutedCalls.CallOutcome outcome = status == MapStatus.REPEATED
                     ? cache.getMap().executedCalls().findOutcome(Objects.requireNonNull(requester))
                     : null;
@@ -196,9 +192,8 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
-    public @Nullable TableEvents getTableEvents() {
-        ClusterMap map = cache.getMap();
-        return map.versions().isVersion5Active() ? map.tableEvents() : null;
+    public TableEvents getTableEvents() {
+        return cache.getMap().tableEvents();
     }
 
     @Override

@@ -43,9 +43,7 @@ public final class StreamChanges {
                 null,
                 false,
                 ConflictMode.EXCLUSIVE);
-        StreamDefinition.Layout layout = map.versions().isVersion5Active()
-                ? new StreamDefinition.Layout(map.topology().getRanges().getDataShardCount(), false)
-                : StreamDefinition.Layout.UNBOUNDED;
+        var layout = new StreamDefinition.Layout(map.topology().getRanges().getDataShardCount(), false);
         var stream = new StreamDefinition(
                 map.nextTableId(), keys, view, creationMillis, State.ENABLING, StreamDefinition.Bounds.UNKNOWN, layout);
         return map.withMinNextTableId(stream.id() + 1).withStreams(map.streams().withStream(stream));
@@ -54,7 +52,7 @@ public final class StreamChanges {
     /** A longer retention restores no record that has expired. */
     public static ClusterMap setRetention(ClusterMap map, int retentionSeconds, long nowTimestamp) {
         Streams streams = map.streams();
-        if (map.versions().isVersion5Active() && retentionSeconds > streams.retentionSeconds()) {
+        if (retentionSeconds > streams.retentionSeconds()) {
             streams = streams.withMinRetainedTimestamp(streams.computeRetainedTimestamp(nowTimestamp));
         }
         return map.withStreams(streams.withRetention(retentionSeconds));

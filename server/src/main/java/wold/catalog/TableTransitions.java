@@ -64,11 +64,12 @@ public final class TableTransitions {
             callback.accept(MapStatus.OK);
             return;
         }
+        var completion = new MapCommand.CompleteReplacements(
+                tables.stream().map(TableDefinition::computeUuid).toList());
         Runnable fenceShards = () -> new ShardBroadcast(
                         context,
                         (shard, onResult) -> database.fenceMap(map.version(), shard, onResult),
-                        continueIfOk(
-                                () -> runForAll(listCompletions(map, tables), this::sendCommand, callback), callback))
+                        continueIfOk(() -> sendCommand(completion, callback), callback))
                 .startRequests();
         runForAll(
                 tables, (table, onDone) -> prepareReplacement(map, table, onDone), continueIfOk(fenceShards, callback));
@@ -99,16 +100,6 @@ public final class TableTransitions {
                             context, database.getStreams(), metadata, stream, continueIfOk(hidePredecessors, callback))
                     .startRounds();
         }
-    }
-
-    private static List<MapCommand> listCompletions(ClusterMap map, List<TableDefinition> tables) {
-        return map.versions().isVersion5Active()
-                ? List.of(new MapCommand.CompleteReplacements(
-                        tables.stream().map(TableDefinition::computeUuid).toList()))
-                : tables.stream()
-                        .<MapCommand>map(table ->
-                                new MapCommand.CompleteTransition(table.name(), table.computeUuid(), table.state()))
-                        .toList();
     }
 
     private static @Nullable StreamDefinition findChangingStream(ClusterMap map, int tableId) {

@@ -146,15 +146,9 @@ public record ClusterMap(
         return Collections.unmodifiableSortedMap(copy);
     }
 
-    /** Before cluster version 5, a split closes a shard of each stream, and common consumers then miss records. The archiver misses none. */
-    public boolean postponesAutomaticSplits() {
-        return !versions.isVersion5Active()
-                && streams.entries().stream().anyMatch(stream -> stream.isOpen() && !stream.hasAllTables());
-    }
-
-    /** Returns the {@link ShardSplit#generation} of a split that starts in this map. Format 4 cannot store one. */
+    /** Returns the {@link ShardSplit#generation} of a split that starts in this map.  */
     public int getSplitGeneration() {
-        return versions.isVersion5Active() ? Math.toIntExact(Generations.getGeneration(version)) : 0;
+        return Math.toIntExact(Generations.getGeneration(version));
     }
 
     /** Returns whether {@code shard} is a child that has never served. A recovery can have lost the later phases of an older split. */

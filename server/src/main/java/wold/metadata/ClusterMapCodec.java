@@ -37,7 +37,7 @@ import wold.routing.Topology;
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
     /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no  {@link ExecutedCalls} or {@link TableDeletions}. Format 3 ends with two varints, which are ignored. Format 4 adds the range table and the sites. Format 3 has no {@link DeletedTables}. From 4 on, the format is the active cluster version. */
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     private static final int REPLICAS_SECTION_INDEX = 3;
 
@@ -101,7 +101,7 @@ public final class ClusterMapCodec {
                 encodeSection(map.streams()::writeTo),
                 encodeSection(map.versions()::writeTo),
                 encodeSection(map.settings()::writeTo),
-                encodeSection(map.versions().isVersion5Active() ? map.tableEvents()::writeTo : _ -> {})));
+                encodeSection(map.tableEvents()::writeTo)));
     }
 
     /** Omits the compressed replicas, which moves enlarge, and the executed calls and table deletions, which have their own bounds. */
@@ -155,11 +155,17 @@ public final class ClusterMapCodec {
                 formatVersion < 3 ? ExecutedCalls.NONE : ExecutedCalls.readFrom(reader, formatVersion),
                 formatVersion < 3 ? TableDeletions.UNRECORDED : TableDeletions.readFrom(reader, formatVersion),
                 formatVersion < 4 ? Streams.NONE : Streams.readFrom(reader),
-                formatVersion < 4
-                        ? ClusterVersions.createInitial(ClusterVersions.IMPLICIT_VERSION)
-                        : ClusterVersions.readFrom(reader),
+                readVersions(reader, formatVersion),
                 formatVersion < 4 ? ClusterSettings.NONE : ClusterSettings.readFrom(reader),
                 formatVersion < 5 ? TableEvents.NONE : TableEvents.readFrom(reader));
+    }
+
+    /** No node of this release connects to one below cluster version 5, so a map of an earlier format activates that version. */
+    private static ClusterVersions readVersions(ByteReader reader, int formatVersion) {
+        ClusterVersions stored = formatVersion < 4 ? null : ClusterVersions.readFrom(reader);
+        return stored == null || stored.activeVersion() < ClusterVersions.MIN_VERSION
+                ? ClusterVersions.createInitial(ClusterVersions.MIN_VERSION)
+                : stored;
     }
 
     private static DeletedTables readDeletedTables(ByteReader reader, int formatVersion) {

@@ -20,17 +20,17 @@ import wold.runtime.VersionRange;
  * @param rangeByNodeId the versions that a node's release and disk allow, as it has reported them, unless that is only {@code activeVersion}
  */
 public record ClusterVersions(int activeVersion, int requiredVersion, SortedMap<Integer, VersionRange> rangeByNodeId) {
-    /** The version of a cluster whose map and configuration name none: release 0.4.0 or an earlier one has created it. */
-    public static final int IMPLICIT_VERSION = 4;
+    /** The version at which a cluster starts if its map or configuration names an earlier one, or none. */
+    public static final int MIN_VERSION = 5;
 
     /** Returns the state of a cluster that has never had another version. */
     public static ClusterVersions createInitial(int version) {
         return new ClusterVersions(version, version, Collections.emptySortedMap());
     }
 
-    /** Whether nodes may write the messages, log entries and stored formats that release 0.4.0 cannot read. */
-    public boolean isVersion5Active() {
-        return activeVersion >= 5;
+    /** Whether nodes may write the messages, log entries and stored formats that release 0.5.0 cannot read. */
+    public boolean isVersion6Active() {
+        return activeVersion >= 6;
     }
 
     public VersionRange getRange(int nodeId) {

@@ -69,14 +69,11 @@ public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests)
      * Only the count evicts a call, since the date of {@code requester} can be wrong by any amount. Many clients create their tables
      * at each start, and those refusals evict only each other.
      */
-    public ExecutedCalls withCall(Requester requester, CallOutcome outcome, boolean isVersion5Active) {
+    public ExecutedCalls withCall(Requester requester, CallOutcome outcome) {
         if (requester.callId() == Requester.NO_CALL_ID) {
             return this;
         }
-        var added = new Entry(
-                isVersion5Active ? requester.sharedCallId() : requester.callId(),
-                requester.signedSeconds(),
-                requester.isFirstAttempt());
+        var added = new Entry(requester.sharedCallId(), requester.signedSeconds(), requester.isFirstAttempt());
         List<ExecutedRequest> newRequests = Stream.concat(
                         requests.stream().filter(request -> request.id() != added.getOutcomeId()),
                         Stream.of(new ExecutedRequest(

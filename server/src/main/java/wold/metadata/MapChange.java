@@ -8,18 +8,13 @@ public interface MapChange {
     /**
      * The changed map, and the status that the caller gets once that map has committed.
      *
-     * @param recordsCall excludes the call's other attempts
-     * @param maxBytes the limit that the writer's {@link MapBudget} applies to the map
+     *  @param maxBytes the limit that the writer's {@link MapBudget} applies to the map
      */
-    record Outcome(ClusterMap map, MapStatus status, boolean recordsCall, int maxBytes) {
+    record Outcome(ClusterMap map, MapStatus status, int maxBytes) {
         static final int NO_LIMIT = Integer.MAX_VALUE;
 
-        public Outcome(ClusterMap map, MapStatus status, boolean recordsCall) {
-            this(map, status, recordsCall, NO_LIMIT);
-        }
-
         public Outcome(ClusterMap map, MapStatus status) {
-            this(map, status, true);
+            this(map, status, NO_LIMIT);
         }
 
         public static Outcome accept(ClusterMap map) {
@@ -31,7 +26,7 @@ public interface MapChange {
             ClusterMap fittedMap = TagBudget.fitTags(grownMap);
             return fittedMap == null
                     ? new Outcome(map, MapStatus.LIMIT_EXCEEDED)
-                    : new Outcome(fittedMap, MapStatus.OK, true, maxBytes);
+                    : new Outcome(fittedMap, MapStatus.OK, maxBytes);
         }
     }
 }

@@ -49,8 +49,7 @@ public record TableEvents(long count, List<Event> events, List<PreviousDefinitio
     /** Returns {@code changed} with an event for each table in which it differs from {@code previous}. */
     public static ClusterMap recordEvents(
             ClusterMap previous, ClusterMap changed, LongSupplier readTimestamp, LongSupplier readWallMillis) {
-        if (!changed.versions().isVersion5Active()
-                || changed.streams().archive().equals(ArchiveStatus.NONE)
+        if (changed.streams().archive().equals(ArchiveStatus.NONE)
                 || changed.tables().equals(previous.tables())) {
             return changed;
         }

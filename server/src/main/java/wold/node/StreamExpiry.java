@@ -39,8 +39,7 @@ final class StreamExpiry {
                 Streams streams = catalog.getStreams();
                 files.expireRows(streams.computeExpiryTimestamp(nowTimestamp));
                 // A recovery restarts the retention, and an earlier release has raised it without a record in the map.
-                if (catalog.isVersion5Active()
-                        && files.getExpiryTimestamp() > streams.computeRetainedTimestamp(shards.getTimestamp())) {
+                if (files.getExpiryTimestamp() > streams.computeRetainedTimestamp(shards.getTimestamp())) {
                     sendCommand.accept(new MapCommand.RecordStreamExpiry(files.getExpiryTimestamp()));
                 }
             }

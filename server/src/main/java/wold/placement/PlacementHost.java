@@ -156,8 +156,8 @@ public final class PlacementHost implements MessageHandler, Membership {
         return new SplitCommands(context, metadata);
     }
 
-    public boolean isVersion5Active() {
-        return context.getMap().versions().isVersion5Active();
+    public boolean isVersion6Active() {
+        return context.getMap().versions().isVersion6Active();
     }
 
     /** Returns whether the map has rebuilt the global indexes since the recovery of {@code generation}, and otherwise requests that. */

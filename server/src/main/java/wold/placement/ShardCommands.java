@@ -35,14 +35,13 @@ public final class ShardCommands {
     private static Stream<Command> streamRange(ClusterMap map, int shard, boolean isEmpty) {
         ShardRanges ranges = map.topology().getRanges();
         // An empty parent must not replace the partial copy that its child may have.
-        boolean endsEverySplit = isEmpty && map.versions().isVersion5Active();
         return ranges.listUnfinishedSplits().stream().anyMatch(split -> split.child() == shard)
                 ? Stream.empty()
                 : Stream.concat(
                         Stream.of(new Command.SetRange(ranges.getRange(shard)), new Command.FinishSplit(shard)),
                         ranges.getSplits().stream()
                                 .filter(split -> split.parent() == shard && split.isPublished())
-                                .filter(split -> endsEverySplit || !split.isUnfinished())
+                                .filter(split -> isEmpty || !split.isUnfinished())
                                 .flatMap(split -> repeatSplit(map, split)));
     }
 
@@ -75,11 +74,9 @@ public final class ShardCommands {
                         .map(table -> new Command.SetTableHidden(table.id(), false, map.version())));
     }
 
-    /** The map no longer lists a purged table. Before cluster version 5, the controller's first round after the finalization drops it. */
+    /** The map no longer lists a purged table.  */
     private static Stream<Command> streamRetiredIds(ClusterMap map) {
-        return map.versions().isVersion5Active()
-                ? Stream.of(new Command.RetireIds(IdRetirement.findRetiredIds(map)))
-                : Stream.empty();
+        return Stream.of(new Command.RetireIds(IdRetirement.findRetiredIds(map)));
     }
 
     /** Likewise, the lost entries can have opened or closed a stream. */

@@ -34,9 +34,7 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
         if (!Arrays.stream(topology.getReplicas(shard)).allMatch(canHoldNewGroup)
                 || !SplitPlanner.canSplit(topology.getRanges(), shard)
                 || (command.measuredRange() != null
-                        && (map.postponesAutomaticSplits()
-                                || !command.measuredRange()
-                                        .equals(topology.getRanges().getRange(shard))))) {
+                        && !command.measuredRange().equals(topology.getRanges().getRange(shard)))) {
             return new MapChange.Outcome(map, MapStatus.LIMIT_EXCEEDED);
         }
         return MapChange.Outcome.accept(map.withTopology(
@@ -59,12 +57,10 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
         return splits.isEmpty() ? map : withSplits(map, SplitPlanner.reopenSplits(map.topology(), splits));
     }
 
-    /** From cluster version 5 on, a child that {@code topology} publishes joins the stream shard of its parent. */
+    /** A child that {@code topology} publishes joins the stream shard of its parent. */
     private static ClusterMap withSplits(ClusterMap map, Topology topology) {
         int dataShardCount = map.topology().getRanges().getDataShardCount();
-        return map.versions().isVersion5Active()
-                ? map.withTopology(topology).withStreams(map.streams().withBoundedLayouts(dataShardCount))
-                : map.withTopology(topology);
+        return map.withTopology(topology).withStreams(map.streams().withBoundedLayouts(dataShardCount));
     }
 
     @Override
@@ -78,8 +74,8 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
     }
 
     @Override
-    public boolean isVersion5Active() {
-        return context.getMap().versions().isVersion5Active();
+    public boolean isVersion6Active() {
+        return context.getMap().versions().isVersion6Active();
     }
 
     @Override
@@ -97,7 +93,7 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
 
     @Override
     public void announceHandover(int child) {
-        if (isVersion5Active() && !getRanges().isPublished(child)) {
+        if (!getRanges().isPublished(child)) {
             var handover = new ControlMessage.Handover(child, getVersion());
             context.getTopology().getNodes().stream()
                     .filter(node -> node.state() != NodeEntry.State.REMOVED)
@@ -107,10 +103,6 @@ record SplitCommands(ControlContext context, MetadataClient metadata) implements
 
     @Override
     public void reportUsage(int shard, HashRange range, long storedBytes, long entriesPerSecond) {
-        // A metadata leader of release 0.4.0 would start the split.
-        if (context.getMap().postponesAutomaticSplits()) {
-            return;
-        }
         ClusterSettings settings = context.getMap().settings();
         if (storedBytes >> 20 >= settings.getValue(ClusterSettings.Setting.SPLIT_SIZE_MIB)
                 || entriesPerSecond >= settings.getValue(ClusterSettings.Setting.SPLIT_ENTRIES_PER_SECOND)) {

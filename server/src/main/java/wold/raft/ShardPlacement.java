@@ -26,8 +26,8 @@ public interface ShardPlacement {
         return false;
     }
 
-    /** Returns whether every node understands the messages of cluster version 5. */
-    default boolean isVersion5Active() {
+    /** Returns whether every node understands the messages of cluster version 6. */
+    default boolean isVersion6Active() {
         return true;
     }
 

@@ -8,7 +8,7 @@ package wold.runtime;
 public final class Versions {
     private record Build(String release, VersionRange supported, int minDataFormat) {}
 
-    private static final Build BUILD = new Build("0.5.0", new VersionRange(4, 5), 1);
+    private static final Build BUILD = new Build("0.6.0", new VersionRange(5, 6), 1);
 
     public static final String RELEASE = BUILD.release();
 

@@ -149,8 +149,7 @@ final class LoopAssembly {
                 outbox,
                 new StreamRouter(context, router, timers, clusterClock.getTimestampClock(), outbox),
                 loadControl.getBackgroundQueue(),
-                findReplica,
-                () -> hooks.isVersion5Active.getAsBoolean());
+                findReplica);
 
         var tokens = new TailTokens(timers, policy, admission, settings);
         var items = new TailItems(context, timers, markClock, admission, memory, conflictModes);

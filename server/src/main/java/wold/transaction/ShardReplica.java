@@ -89,7 +89,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
             Replica replica,
             ShardStore store,
             @Nullable CommitListener listener,
-            BooleanSupplier isVersion5Active,
+            BooleanSupplier isVersion6Active,
             Runnable onClosed) {
         this.context = context;
         this.router = router;
@@ -111,7 +111,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
                 store,
                 new TokenLedger(ledgerPages, store, settings.get().tokenRetentionMillis()),
                 listener,
-                isVersion5Active);
+                isVersion6Active);
         state.setVoteListener(roles::recordAppliedVote);
     }
 

@@ -31,7 +31,7 @@ final class InMemoryCatalog implements Catalog {
     boolean mayHaveUnfencedKey;
     int keyUseCommandCount;
     int refreshCount;
-    boolean isVersion5Active = true;
+
     TableDeletions tableDeletions = TableDeletions.NONE;
 
     private Map<String, AccessKey> cachedKeys = Map.of();
@@ -76,8 +76,8 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
-    public boolean isVersion5Active() {
-        return isVersion5Active;
+    public boolean isVersion6Active() {
+        return true;
     }
 
     @Override

@@ -176,16 +176,6 @@ class TableOptionsTest {
         assertThat(isRefused("UpdateItem", update)).isFalse();
     }
 
-    @Test
-    void requiresIdempotencyOnlyFromClusterVersion5() {
-        fixture.catalog.isVersion5Active = false;
-        assertThat(createOrdersTable()).contains("TableDescription").doesNotContain("IdempotencyRequired");
-        String request = "{'TableName':'orders','IdempotencyRequired':true}";
-        assertThat(fixture.call("UpdateTable", request).getText()).contains("ValidationException", "finalize");
-        fixture.catalog.isVersion5Active = true;
-        assertThat(fixture.call("UpdateTable", request).getText()).contains("\"IdempotencyRequired\":true");
-    }
-
     private String createOrdersTable() {
         return fixture.call("CreateTable", """
                 {'TableName':'orders','KeySchema':[{'AttributeName':'k','KeyType':'HASH'}],

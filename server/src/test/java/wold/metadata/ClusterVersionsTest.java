@@ -17,28 +17,28 @@ class ClusterVersionsTest {
                     .toList(),
             4,
             3);
-    private ClusterMap map = ClusterMap.createBootstrap(topology, new AccessKey("id", "secret", Rights.ALL), 4);
+    private ClusterMap map = ClusterMap.createBootstrap(topology, new AccessKey("id", "secret", Rights.ALL), 5);
 
     @Test
     void refusesToFinalizeAfterOneNodeWasRolledBack() {
-        reportRange(4, 5, 1, 2, 3);
-        reportRange(4, 4, 2);
+        reportRange(5, 6, 1, 2, 3);
+        reportRange(5, 5, 2);
 
-        assertThat(ClusterVersions.requireVersion(map, 5)).isEqualTo(new MapChange.Outcome(map, MapStatus.PROTECTED));
-        assertThat(map.versions().listOlderNodes(topology, 5)).containsExactly("n2");
+        assertThat(ClusterVersions.requireVersion(map, 6)).isEqualTo(new MapChange.Outcome(map, MapStatus.PROTECTED));
+        assertThat(map.versions().listOlderNodes(topology, 6)).containsExactly("n2");
     }
 
     @Test
     void activatesAVersionOnceEveryNodeHasStoredIt() {
-        reportRange(4, 5, 1, 2, 3);
-        map = ClusterVersions.requireVersion(map, 5).map();
-        reportRange(5, 5, 1, 2);
-        assertThat(map.versions().activeVersion()).isEqualTo(4);
+        reportRange(5, 6, 1, 2, 3);
+        map = ClusterVersions.requireVersion(map, 6).map();
+        reportRange(6, 6, 1, 2);
+        assertThat(map.versions().activeVersion()).isEqualTo(5);
         assertThat(ClusterMapCodec.decode(ClusterMapCodec.encode(map)).versions())
                 .isEqualTo(map.versions());
 
-        reportRange(5, 5, 3);
-        assertThat(map.versions()).isEqualTo(new ClusterVersions(5, 5, Collections.emptySortedMap()));
+        reportRange(6, 6, 3);
+        assertThat(map.versions()).isEqualTo(new ClusterVersions(6, 6, Collections.emptySortedMap()));
     }
 
     private void reportRange(int minVersion, int maxVersion, int... nodeIds) {

@@ -538,7 +538,7 @@ class DiskFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 6})
+    @ValueSource(ints = {0, 7})
     void refusesUnknownDataFormatWithoutChangingTheDisk(int dataFormat) throws IOException {
         runNode(node -> node.commitRecords("first"));
         Path ownerFile = root.resolve("data/state/owner");

@@ -21,7 +21,7 @@ import wold.tools.cluster.LocalCluster;
 /** Runs this release beside those of {@code releases.txt}, whose new formats it cannot decode. */
 class RollingUpgradeTest {
     private static final String CLASS_PATH = System.getProperty("java.class.path");
-    private static final String NEW_FORMAT_LINE = "read a log entry of version 6";
+    private static final String NEW_FORMAT_LINE = "read a log entry of version 7";
 
     @Test
     void upgradesRollsBackUpgradesAndFinalizesUnderLoad(@TempDir Path directory)
@@ -41,7 +41,7 @@ class RollingUpgradeTest {
             run.startLoad(100, ConflictModeChanger.Plan.MIXED);
 
             cluster.killNode("c0");
-            assertThat(afterNext.runCommand(1, "start-node c0")).contains("wold 0.7.0", "is too new");
+            assertThat(afterNext.runCommand(1, "start-node c0")).contains("wold 0.8.0", "is too new");
             next.runCommand(0, "start-node c0");
             inspector.waitUntilRecovered();
             assertThat(next.runCommand(1, "finalize")).contains("finalizing nothing", "a0, b0");
@@ -49,7 +49,7 @@ class RollingUpgradeTest {
             next.runCommand(0, "start-node a0");
             inspector.waitUntilRecovered();
             run.audit.waitForCommits(run.recoveryTimeout);
-            waitForStatus(cluster, run, "Cluster version: 5. An upgrade to version 6 is in progress");
+            waitForStatus(cluster, run, "Cluster version: 6. An upgrade to version 7 is in progress");
 
             for (String name : List.of("c0", "a0")) {
                 cluster.stopNode(name);
@@ -59,9 +59,9 @@ class RollingUpgradeTest {
             run.audit.waitForCommits(run.recoveryTimeout);
 
             next.runCommand(0, "restart");
-            waitForStatus(cluster, run, "Cluster version: 5. Every node supports version 6");
+            waitForStatus(cluster, run, "Cluster version: 6. Every node supports version 7");
             assertThat(cluster.getLogFile("a0")).content().doesNotContain(NEW_FORMAT_LINE);
-            assertThat(next.runCommand(0, "finalize")).contains("Finalized cluster version 6.");
+            assertThat(next.runCommand(0, "finalize")).contains("Finalized cluster version 7.");
             run.audit.waitForCommits(run.recoveryTimeout);
 
             cluster.killNode("a0");

@@ -45,8 +45,8 @@ public final class MapPlacement implements ShardPlacement {
     }
 
     @Override
-    public boolean isVersion5Active() {
-        return cache.getMap().versions().isVersion5Active();
+    public boolean isVersion6Active() {
+        return cache.getMap().versions().isVersion6Active();
     }
 
     @Override

@@ -209,14 +209,9 @@ public final class MapWriter {
             return createEvaluation(request, new MapChange.Outcome(map, status));
         }
         Evaluation evaluation = createEvaluation(request, outcome);
-        if (!outcome.recordsCall()) {
-            return evaluation;
-        }
+
         ExecutedCalls calls = map.executedCalls()
-                .withCall(
-                        requester,
-                        CallReplay.createOutcome(request.command(), outcome),
-                        map.versions().isVersion5Active())
+                .withCall(requester, CallReplay.createOutcome(request.command(), outcome))
                 .withRequest(request.id(), requester.arrivalMillis(), evaluation.result());
         return new Evaluation(outcome.map().withExecutedCalls(calls), evaluation.result());
     }

@@ -98,11 +98,9 @@ public record ClusterConfig(
                 table.hasKey("account_id") ? table.parseString("account_id", ClusterConfig::checkAccountId) : null,
                 shardCount,
                 replicaCount,
-                table.getInt(
-                        "initial_cluster_version",
-                        ClusterVersions.IMPLICIT_VERSION,
-                        Versions.SUPPORTED.max(),
-                        ClusterVersions.IMPLICIT_VERSION),
+                Math.max(
+                        ClusterVersions.MIN_VERSION,
+                        table.getInt("initial_cluster_version", 4, Versions.SUPPORTED.max(), 4)),
                 createInitialKey(
                         table.parseString("access_key_id", ClusterConfig::checkIdentifier),
                         isEncrypted ? AccessKey.UNKNOWN_SECRET : table.getString("secret_access_key"),

@@ -191,19 +191,17 @@ public record ReplicaInventory(
                         .filter(map::isNewCopy)
                         .toList(),
                 map.version(),
-                map.versions().isVersion5Active()
-                        ? new Splits(
-                                topology.getRanges().getSplits(),
-                                topology.getRanges()
-                                        .streamDataShards()
-                                        .boxed()
-                                        .collect(Collectors.toMap(
-                                                shard -> shard,
-                                                shard -> topology.getRanges()
-                                                        .getRange(shard)
-                                                        .start())),
-                                ranges)
-                        : null,
+                new Splits(
+                        topology.getRanges().getSplits(),
+                        topology.getRanges()
+                                .streamDataShards()
+                                .boxed()
+                                .collect(Collectors.toMap(
+                                        shard -> shard,
+                                        shard -> topology.getRanges()
+                                                .getRange(shard)
+                                                .start())),
+                        ranges),
                 hasQuarantinedState);
     }
 }

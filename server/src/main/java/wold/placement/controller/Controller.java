@@ -128,14 +128,13 @@ public final class Controller {
                 context.settings().maxMovesPerNode(),
                 weightBalancer.getMaxMoveCount(current, context.getNanos()),
                 map.version() + 1));
-        if (!map.postponesAutomaticSplits()) {
-            topology = SplitPlanner.splitForNodes(
-                    topology,
-                    map.settings(),
-                    liveness::canHoldNewGroup,
-                    map.getSplitGeneration(),
-                    context.loop().clock().getWallMillis());
-        }
+
+        topology = SplitPlanner.splitForNodes(
+                topology,
+                map.settings(),
+                liveness::canHoldNewGroup,
+                map.getSplitGeneration(),
+                context.loop().clock().getWallMillis());
         LeaderPlacement leaders = planLeaders(topology, shedShards);
         return leaders.equals(topology.getLeaderPlacement()) ? topology : topology.withLeaderPlacement(leaders);
     }

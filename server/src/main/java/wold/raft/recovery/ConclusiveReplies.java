@@ -66,7 +66,6 @@ public final class ConclusiveReplies {
     private boolean canAnswer(int nodeId) {
         FirstQuery first = firstQueryByNodeId.get(nodeId);
         boolean isWaitingVoter = group.getConfiguration().isVoter(nodeId)
-                && group.loop.placement.isVersion5Active()
                 && first != null
                 && group.loop.nowNanos - first.arrivalNanos() >= group.loop.settings.electionTimeoutNanos();
         return leader.isServing()

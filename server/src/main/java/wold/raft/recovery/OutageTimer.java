@@ -25,7 +25,7 @@ final class OutageTimer {
 
     /** Stores that only {@code remainingIds} have been reachable since the last other voter was suspected, unless that list is empty. */
     void storeOutage(List<Integer> remainingIds) {
-        if (!remainingIds.isEmpty() && loop.placement.isVersion5Active()) {
+        if (!remainingIds.isEmpty()) {
             long absenceMillis = NANOSECONDS.toMillis(group.getConfiguration().voters().stream()
                     .filter(id -> !remainingIds.contains(id))
                     .mapToLong(id -> loop.getPeer(id).getAbsenceNanos())

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import wold.raft.RaftGroup;
 import wold.raft.RaftMessage.PinReply;
-import wold.raft.log.Configuration;
 
 /**
  * The partners for which a replica vouches, whether or not it has a {@link QuorumPin} itself. Nothing is stored, so that no disk
@@ -76,9 +75,6 @@ final class PinVouching {
 
     /** Returns whether this replica may pin {@code nodeIds}, or vouch under that pin, in its current configuration. */
     boolean isMinimalQuorum(List<Integer> nodeIds) {
-        Configuration configuration = group.getConfiguration();
-        return configuration.isMinimalQuorum(nodeIds)
-                && nodeIds.contains(group.loop.nodeId)
-                && (configuration.exchangedVoters().isEmpty() || group.loop.placement.isVersion5Active());
+        return group.getConfiguration().isMinimalQuorum(nodeIds) && nodeIds.contains(group.loop.nodeId);
     }
 }

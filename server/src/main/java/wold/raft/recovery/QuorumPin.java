@@ -277,7 +277,7 @@ public final class QuorumPin {
         if (queriedIds.contains(senderId)) {
             invalidateVouchingReplies();
         }
-        if (!group.getConfiguration().isVoter(senderId) && loop.placement.isVersion5Active()) {
+        if (!group.getConfiguration().isVoter(senderId)) {
             sendAbsenceNotices(senderId);
         }
     }
@@ -465,7 +465,7 @@ public final class QuorumPin {
     private boolean isReadyForShutdown(int partnerId) {
         Agreement agreement = agreementsByNodeId.get(partnerId);
         PinReply reply = repliesByNodeId.get(partnerId);
-        if (reply == null || (!reply.nodeIds().isEmpty() && loop.placement.isVersion5Active())) {
+        if (reply == null || !reply.nodeIds().isEmpty()) {
             return false;
         }
         return reply.isVouching()
@@ -561,8 +561,7 @@ public final class QuorumPin {
         isQueryRequested = false;
         queryNanos =
                 loop.nowNanos + (isSettled ? loop.settings.electionTimeoutNanos() : loop.settings.heartbeatNanos() / 4);
-        var query = new PinQuery(
-                nonce, isReleasing ? List.of() : nodeIds, isStopping() && loop.placement.isVersion5Active());
+        var query = new PinQuery(nonce, isReleasing ? List.of() : nodeIds, isStopping());
         loop.syncQueue.runAfterSync(() -> partnerIds.forEach(id -> group.sendMessage(id, query)));
     }
 

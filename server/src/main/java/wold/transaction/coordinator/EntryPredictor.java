@@ -87,7 +87,7 @@ public final class EntryPredictor {
             if (action == null || !hasGlobalIndex(action)) {
                 continue;
             }
-            if (leader.isVersion5Active() && hasUniqueIndex(action)) {
+            if (hasUniqueIndex(action)) {
                 entries.uniqueTableIds[index] = KeyLayout.getTableId(action.key());
             }
             List<Operation> assumed = isRepeated ? null : assumeEntries(leader, action);

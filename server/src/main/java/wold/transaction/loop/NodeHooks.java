@@ -20,8 +20,8 @@ public final class NodeHooks {
     /** Returns whether the map has rebuilt the global indexes since the recovery of a generation, and otherwise requests that. */
     public IntPredicate requestIndexRebuild = _ -> true;
 
-    /** Whether this node's map permits the formats of cluster version 5. */
-    public BooleanSupplier isVersion5Active = () -> false;
+    /** Whether this node's map permits the formats of cluster version 6. */
+    public BooleanSupplier isVersion6Active = () -> false;
 
     public boolean hasRelays;
 }

@@ -130,8 +130,7 @@ public final class IndexChanges {
                 EntryWrite.Claim claim;
                 if (change.oldValue == null) {
                     claim = EntryWrite.Claim.NONE;
-                } else if (change.index.getDefinition().status().state() != IndexStatus.State.BACKFILLING
-                        && leader.isVersion5Active()) {
+                } else if (change.index.getDefinition().status().state() != IndexStatus.State.BACKFILLING) {
                     claim = EntryWrite.Claim.OWNED;
                 } else {
                     claim = change.newValue == null ? EntryWrite.Claim.NONE : EntryWrite.Claim.KEPT;

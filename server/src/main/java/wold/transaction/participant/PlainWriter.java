@@ -208,10 +208,8 @@ public final class PlainWriter {
         Identity recorded = sent;
         List<Identity> others = new ArrayList<>(2);
         if (id.sharedDigest() != null) {
-            var shared = new Identity(id.withDigest(id.sharedDigest()), sent.payload());
-            boolean isVersion5Active = leader.isVersion5Active();
-            recorded = isVersion5Active ? shared : sent;
-            others.add(isVersion5Active ? sent : shared);
+            recorded = new Identity(id.withDigest(id.sharedDigest()), sent.payload());
+            others.add(sent);
         }
         if (id.legacy() != null) {
             others.add(new Identity(

@@ -397,11 +397,7 @@ public final class Voter {
     private long appendYesVote(
             ShardLeader leader, Message.Prepare prepare, long timestamp, WriteSet writeSet, List<Integer> writeUnits) {
         writeSets.appendBeforeImages(leader, prepare.operations(), writeSet);
-        writeSet.writeChanges(leader.beginYesVote(
-                prepare.attempt(),
-                timestamp,
-                writeSet.recordCount,
-                leader.isVersion5Active() ? writeUnits : List.of()));
+        writeSet.writeChanges(leader.beginYesVote(prepare.attempt(), timestamp, writeSet.recordCount, writeUnits));
         return leader.endVote();
     }
 

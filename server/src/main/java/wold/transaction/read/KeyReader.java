@@ -37,8 +37,7 @@ final class KeyReader {
                         context.requests(),
                         keys,
                         caller,
-                        context.createReservation(leader, caller, keys),
-                        leader.isVersion5Active())
+                        context.createReservation(leader, caller, keys))
                 .startRound();
     }
 

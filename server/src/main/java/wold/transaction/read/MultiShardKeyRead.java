@@ -54,9 +54,6 @@ final class MultiShardKeyRead {
     /** The last known length of each item, or 0. */
     private final int[] itemBytes;
 
-    /** False before cluster version 5: a leader of 0.4.0 has no second pass for cached sizes. */
-    private final boolean validatesSizes;
-
     private final long mapVersion;
     private final long lastRoundMillis;
     private final long deadlineMillis;
@@ -74,9 +71,7 @@ final class MultiShardKeyRead {
             RequestRouter requests,
             Request.Keys selection,
             Caller caller,
-            ReadReservation reservation,
-            boolean validatesSizes) {
-        this.validatesSizes = validatesSizes;
+            ReadReservation reservation) {
         this.loop = loop;
         this.router = router;
         this.timers = timers;
@@ -187,7 +182,6 @@ final class MultiShardKeyRead {
         List<ReadRound.Part> parts = largeParts.stream()
                 .map(part -> new ReadRound.Part(part.shard, part.selection, allowance))
                 .toList();
-        parts.forEach(part -> part.collectedLast = !validatesSizes);
         var round = new ReadRound(loop, requests, mapVersion, roundCount > ROUNDS_WITH_REPORTS);
         round.collectParts(parts, refusal -> {
             if (refusal != null) {

@@ -13,7 +13,7 @@ import wold.transaction.protocol.Result;
 
 /**
  * Reads one atomic page across consecutive shards. A concurrent write ends it before the first shard that fails the
- * second pass. From cluster version 5, so does a lack of time for further shards.
+ * second pass. So does a lack of time for further shards.
  *
  * <p>A shard that is collected alone and last fixes the page's moment, so later writes to it do not matter. One busy
  * shard is therefore read last, and a page that passes no row despite that reports the {@link Result.Page#endKey} of its valid shards.
@@ -52,7 +52,6 @@ final class MultiShardScan {
 
     private final ReadContext context;
     private final TimerWheel timers;
-    private final boolean allowsEndKey;
     private final long startMillis;
     private final Request.Range selection;
     private final RangeShards shards;
@@ -68,14 +67,9 @@ final class MultiShardScan {
     /** The most leading parts that one round has found empty. */
     private int emptyPartCount;
 
-    MultiShardScan(
-            ReadContext context,
-            boolean allowsEndKey,
-            Request.Range selection,
-            Caller caller,
-            ReadReservation reservation) {
+    MultiShardScan(ReadContext context, Request.Range selection, Caller caller, ReadReservation reservation) {
+
         this.context = context;
-        this.allowsEndKey = allowsEndKey;
         timers = context.timers();
         startMillis = timers.getNowMillis();
         this.selection = selection;
@@ -146,7 +140,7 @@ final class MultiShardScan {
 
     /** A page that ends within its first part may be no progress. */
     private boolean mayAddParts() {
-        return !allowsEndKey || parts.size() == 1 || hasTimeForRound();
+        return parts.size() == 1 || hasTimeForRound();
     }
 
     /** Returns how many further shards should fill {@code capacity}, judging by the collected ones. */
@@ -226,8 +220,7 @@ final class MultiShardScan {
         List<Row> rows = selection.limitRows(validRows);
         if (exhaustedCount == parts.size()) {
             boolean exhausted = rows.size() == validRows.size() && !shards.hasPart(parts.size());
-            if (allowsEndKey
-                    && !exhausted
+            if (!exhausted
                     && (rows.isEmpty()
                             || (!selection.isFilledBy(rows)
                                     && RangeShards.staysInPartition(selection.range(), rows)))) {
@@ -249,7 +242,7 @@ final class MultiShardScan {
         emptyRoundCount++;
         // An end key within the first part may be no progress, so the shard after it is first read as the busy one.
         boolean isOutOfTime = !hasTimeForRound() && (emptyPartCount > 1 || emptyRoundCount > 1);
-        if (allowsEndKey && emptyPartCount > 0 && (emptyRoundCount >= MAX_EMPTY_ROUNDS || isOutOfTime)) {
+        if (emptyPartCount > 0 && (emptyRoundCount >= MAX_EMPTY_ROUNDS || isOutOfTime)) {
             finishBeforePart(emptyPartCount, List.of());
         } else if (hasFailedWithoutWrite(parts.get(exhaustedCount))) {
             retryRound();
@@ -270,7 +263,7 @@ final class MultiShardScan {
             retryRound();
         } else if (isFirstPage && busyShard == NO_SHARD && isOnlyWrittenPart) {
             retryWithBusyShard(failedPart.shard);
-        } else if (staysInPartition && allowsEndKey && (isLeavingPartition || !hasTimeForRound())) {
+        } else if (staysInPartition && (isLeavingPartition || !hasTimeForRound())) {
             finishBeforePart(exhaustedCount, rows);
         } else if (staysInPartition && !isLeavingPartition) {
             startLeavingRound();

@@ -61,12 +61,7 @@ final class RangeReader {
             if (!page.exhausted() || range.isFilledBy(page.rows())) {
                 leader.replyAfterConfirmation(caller, new Result.Page(page.rows(), false));
             } else {
-                new MultiShardScan(
-                                context,
-                                leader.isVersion5Active(),
-                                range,
-                                caller,
-                                context.createReservation(leader, caller, range))
+                new MultiShardScan(context, range, caller, context.createReservation(leader, caller, range))
                         .startScan(hasWriteMark(leader, firstPart));
             }
         });

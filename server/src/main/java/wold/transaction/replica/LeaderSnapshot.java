@@ -124,9 +124,7 @@ public final class LeaderSnapshot {
         if (idleMillis > state.leaseMillis()) {
             appendPhase(Phase.ABORTED);
             context.reachFaultPoint("snapshot.afterLeaseExpired");
-        } else if (!isRenewed
-                && idleMillis - state.idleMillis() >= IDLE_LOG_INTERVAL_MILLIS
-                && leader.isVersion5Active()) {
+        } else if (!isRenewed && idleMillis - state.idleMillis() >= IDLE_LOG_INTERVAL_MILLIS) {
             appendState(state.withIdleMillis((int) idleMillis));
         }
     }

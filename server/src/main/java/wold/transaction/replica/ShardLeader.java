@@ -174,13 +174,13 @@ public final class ShardLeader extends LeaderLog {
         return snapshot.getEpoch(index);
     }
 
-    public boolean isVersion5Active() {
-        return hooks.isVersion5Active.getAsBoolean();
+    public boolean isVersion6Active() {
+        return hooks.isVersion6Active.getAsBoolean();
     }
 
     /** Encodes {@code outcome} for the ledger, so that a split copies its record only to the shard that owns {@code ownerHash}. */
     public byte[] encodeOutcome(Outcome outcome, int ownerHash) {
-        return isVersion5Active() ? outcome.encode(OptionalInt.of(ownerHash)) : outcome.encode();
+        return outcome.encode(OptionalInt.of(ownerHash));
     }
 
     public boolean ownsToken(Digest token) {

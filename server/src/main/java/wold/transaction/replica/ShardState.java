@@ -56,7 +56,7 @@ public final class ShardState {
     private final TokenLedger ledger;
     private final AppliedSnapshot snapshot;
     private final @Nullable CommitListener listener;
-    private final BooleanSupplier isVersion5Active;
+    private final BooleanSupplier isVersion6Active;
     private final AppliedTimestamps timestamps = new AppliedTimestamps();
     private final AppliedRange range;
     private final AppliedStreams streams;
@@ -74,9 +74,6 @@ public final class ShardState {
     private Consumer<Position> voteListener = _ -> {};
     private boolean closed;
 
-    /** A loaded state can show that cluster version 5 is active before this node's map does. */
-    private boolean hasLoadedWallTimes;
-
     private long prefetchedIndex;
     /** Keeps the compiler from removing the prefetching reads. */
     @SuppressWarnings("UnusedVariable")
@@ -87,8 +84,8 @@ public final class ShardState {
             ShardStore store,
             TokenLedger ledger,
             @Nullable CommitListener listener,
-            BooleanSupplier isVersion5Active) {
-        this.isVersion5Active = isVersion5Active;
+            BooleanSupplier isVersion6Active) {
+        this.isVersion6Active = isVersion6Active;
         this.shard = shard;
         this.listener = listener;
         this.store = store;
@@ -332,10 +329,13 @@ public final class ShardState {
                 .writeVarint(ledger.getClockMillis());
         FieldCodec.writeList(writer, entries.listEntries(), ShardState::writeEntry);
         writeInheritedState(writer);
-        if (hasLoadedWallTimes || isVersion5Active.getAsBoolean()) {
-            streams.writeWallTimes(writer);
-        }
+        streams.writeWallTimes(writer);
         store.put(STATE_KEY, writer.toByteArray());
+    }
+
+    /** Whether this node's map permits the stored formats of cluster version 6. The effect of an entry must not depend on it. */
+    public boolean isVersion6Active() {
+        return isVersion6Active.getAsBoolean();
     }
 
     /** Writes the part of the state that the child of a split starts with. */
@@ -387,8 +387,7 @@ public final class ShardState {
         }
         entries.endBatch();
         readInheritedState(reader, version);
-        hasLoadedWallTimes = reader.hasRemaining();
-        if (hasLoadedWallTimes) {
+        if (reader.hasRemaining()) {
             streams.readWallTimes(reader);
         }
         ledger.loadChunks(ledgerHeadOffset, clockMillis, onLoaded);

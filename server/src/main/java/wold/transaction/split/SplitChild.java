@@ -47,8 +47,7 @@ public final class SplitChild {
             handleBatch(batch, sendReply);
             return true;
         }
-        // A parent of release 0.4.0 takes every answer for a success.
-        if (request instanceof Request.FinishSplit && map.isVersion5Active()) {
+        if (request instanceof Request.FinishSplit) {
             sendReply.accept(Result.Imported.REJECTED);
             return true;
         }

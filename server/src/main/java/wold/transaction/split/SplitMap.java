@@ -13,7 +13,7 @@ public interface SplitMap {
 
     long getVersion();
 
-    boolean isVersion5Active();
+    boolean isVersion6Active();
 
     /** Returns the entries that give {@code shard} the range, tables and streams that it has in the map. */
     List<Command> listShardCommands(int shard, boolean isEmpty);

@@ -38,13 +38,12 @@ public final class StreamHost implements MessageHandler {
             Outbox outbox,
             StreamRouter router,
             BackgroundQueue backgroundQueue,
-            IntFunction<@Nullable LocalReplica> findReplica,
-            BooleanSupplier isVersion5Active) {
+            IntFunction<@Nullable LocalReplica> findReplica) {
         this.timers = timers;
         this.outbox = outbox;
         this.findReplica = findReplica;
         this.router = router;
-        reader = new StreamReader(timers, backgroundQueue, findReplica, isVersion5Active);
+        reader = new StreamReader(timers, backgroundQueue, findReplica);
     }
 
     public StreamShards getRouter() {

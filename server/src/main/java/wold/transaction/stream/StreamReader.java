@@ -1,7 +1,6 @@
 package wold.transaction.stream;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +37,10 @@ final class StreamReader {
 
     private final TimerWheel timers;
     private final IntFunction<@Nullable LocalReplica> findReplica;
-    private final BooleanSupplier isVersion5Active;
     private final ScanQueue scans;
     private final BackgroundQueue backgroundQueue;
 
-    StreamReader(
-            TimerWheel timers,
-            BackgroundQueue backgroundQueue,
-            IntFunction<@Nullable LocalReplica> findReplica,
-            BooleanSupplier isVersion5Active) {
-        this.isVersion5Active = isVersion5Active;
+    StreamReader(TimerWheel timers, BackgroundQueue backgroundQueue, IntFunction<@Nullable LocalReplica> findReplica) {
         this.timers = timers;
         this.findReplica = findReplica;
         scans = new ScanQueue(timers, MAX_ACTIVE_SCAN_COUNT);
@@ -62,7 +55,7 @@ final class StreamReader {
                 readRows(findReplica.apply(shard), read, sendReply.andThen(_ -> freeSlot.run()));
             }
         });
-        if (isVersion5Active.getAsBoolean() && hasBacklog(findReplica.apply(shard), read)) {
+        if (hasBacklog(findReplica.apply(shard), read)) {
             backgroundQueue.submitRequest(MAX_BACKLOG_WAIT_MILLIS, refusal -> {
                 if (refusal == null) {
                     submitScan.run();

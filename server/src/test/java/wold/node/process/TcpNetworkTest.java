@@ -287,7 +287,7 @@ class TcpNetworkTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 5})
+    @ValueSource(ints = {4, 6})
     void answersAnotherProtocolVersionWithItsOwnAndCloses(int version) throws IOException {
         Peer second = new Peer(2);
         try (Socket toSecond = new Socket(InetAddress.getLoopbackAddress(), second.port)) {

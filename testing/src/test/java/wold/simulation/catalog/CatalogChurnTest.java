@@ -15,7 +15,6 @@ import wold.codec.ByteWriter;
 import wold.item.ShardRanges;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
-import wold.simulation.fault.UpgradeDriver;
 import wold.transaction.replica.ShardState;
 
 /** Tables, indexes and streams come and go beside the table {@code accounts}, which has one item. */
@@ -33,7 +32,7 @@ class CatalogChurnTest {
 
     @Test
     void keepsStateFilesAndStartsFlat() {
-        startCluster(5);
+        startCluster();
         purgeTables(1);
         disableStreams(1);
         Usage first = measureUsage();
@@ -48,28 +47,9 @@ class CatalogChurnTest {
         assertItem("accounts");
     }
 
-    /** The streams' ids separate the dropped ones, and the stored state is that of release 0.4.0. */
-    @Test
-    void startsWithManyDroppedIdsAtVersion4AndForgetsThemAtVersion5() {
-        startCluster(4);
-        purgeTables(1);
-        Usage first = measureUsage();
-
-        purgeTables(10);
-        Usage last = measureUsage();
-        assertThat(last.stateBytes).isGreaterThan(first.stateBytes * 5);
-        // The eight key ranges of an id would take 720 bytes on each of its replicas.
-        assertThat(last.startBytes - first.startBytes).isLessThan(720L * 10 * BATCH_SIZE * 21 * SHARD_COUNT * 3);
-        assertItem("accounts");
-
-        UpgradeDriver.finalizeUpgrade(scenario.cluster);
-        assertThat(measureUsage().stateBytes).isLessThan(first.stateBytes / 10);
-        assertItem("accounts");
-    }
-
     @Test
     void keepsDeletedTablesStagingTablesIndexesAndUnexpiredStreams() {
-        startCluster(5);
+        startCluster();
         api.sendSuccessfulRequest("UpdateStreamRetention", "{'RetentionSeconds':3600}");
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition(STAGING_NAME));
         putItem(STAGING_NAME);
@@ -96,7 +76,7 @@ class CatalogChurnTest {
     /** A follower with a full disk would get a snapshot for each deletion that it lacks. */
     @Test
     void discardsNothingAgainForTheRoundOfANewController() {
-        startCluster(5);
+        startCluster();
         purgeTables(1);
         measureUsage();
         var machine = scenario.cluster.listSite(Scenario.SITE_C).getFirst();
@@ -131,8 +111,8 @@ class CatalogChurnTest {
         return count;
     }
 
-    private void startCluster(int version) {
-        scenario = new Scenario(ShardRanges.createEqual(SHARD_COUNT), version);
+    private void startCluster() {
+        scenario = new Scenario(ShardRanges.createEqual(SHARD_COUNT));
         api = new SimulatedApi(scenario.cluster);
         api.sendSuccessfulRequest("UpdateStreamRetention", "{'RetentionSeconds':60}");
         sendBatch("CreateTable", index -> SimulatedApi.formatDefinition("plain" + index));

@@ -35,7 +35,7 @@ class ChangeReplayTest {
     private int callCount;
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 5})
+    @ValueSource(ints = {5, 6})
     void confirmsEveryAppliedCallAgain(int version) {
         startCluster(version);
         String stream =
@@ -64,7 +64,7 @@ class ChangeReplayTest {
 
     @Test
     void repeatsTheRefusalOfTheMetadataLeaderAfterTheTablesDeletion() {
-        startCluster(5);
+        startCluster(6);
         String protection = "{'TableName':'orders','DeletionProtectionEnabled':%s}";
         sendCall("CreateTable", SimulatedApi.formatDefinition("orders"));
         sendCall("UpdateTable", protection.formatted(true));
@@ -77,7 +77,7 @@ class ChangeReplayTest {
 
     @Test
     void reportsNoExistingTableForARefusedStreamChangeAfterTheDeletion() {
-        startCluster(5);
+        startCluster(6);
         String disabling = "{'TableName':'orders','StreamSpecification':{'StreamEnabled':false}}";
         sendCall("CreateTable", SimulatedApi.formatDefinition("orders"));
         assertThat(sendAttemptForError("stream", "UpdateTable", disabling)).isEqualTo("ValidationException");
@@ -88,7 +88,7 @@ class ChangeReplayTest {
 
     @Test
     void repeatsTheRefusalOfAStreamThatWasBeingEnabled() {
-        startCluster(5);
+        startCluster(6);
         String enabling =
                 "{'TableName':'orders','StreamSpecification':{'StreamEnabled':true,'StreamViewType':'KEYS_ONLY'}}";
         sendCall("CreateTable", SimulatedApi.formatDefinition("orders"));
@@ -104,7 +104,7 @@ class ChangeReplayTest {
 
     @Test
     void repeatsTheRefusalOfATableThatWasBeingCreated() {
-        startCluster(5);
+        startCluster(6);
         String definition = SimulatedApi.formatDefinition("orders")
                 .replaceFirst("\\{", "{'StreamSpecification':{'StreamEnabled':true,'StreamViewType':'KEYS_ONLY'},");
         var _ = new SimulatedApi(scenario.cluster).startRequest("CreateTable", definition, 0);
@@ -121,20 +121,8 @@ class ChangeReplayTest {
     }
 
     @Test
-    void givesNoOtherErrorToAStreamChangeThatWasRefusedBeforeTheFinalization() {
-        startCluster(4);
-        String disabling = "{'TableName':'orders','StreamSpecification':{'StreamEnabled':false}}";
-        sendCall("CreateTable", SimulatedApi.formatDefinition("orders"));
-        assertThat(sendAttemptForError("stream", "UpdateTable", disabling)).isEqualTo("ValidationException");
-        UpgradeDriver.finalizeUpgrade(scenario.cluster);
-        scenario.scheduler.runFor(10 * SECOND);
-
-        assertThat(sendAttemptForError("stream", "UpdateTable", disabling)).isEqualTo(UNKNOWN);
-    }
-
-    @Test
     void repeatsARefusalFromBeforeTheFinalization() {
-        startCluster(4);
+        startCluster(5);
         assertThat(sendAttemptForError("missing", "DeleteTable", TABLE)).isEqualTo("ResourceNotFoundException");
         UpgradeDriver.finalizeUpgrade(scenario.cluster);
         scenario.scheduler.runFor(10 * SECOND);
@@ -144,7 +132,7 @@ class ChangeReplayTest {
 
     @Test
     void givesNoOtherRefusalToAnotherAttemptOfARefusedCall() {
-        startCluster(5);
+        startCluster(6);
         assertThat(sendAttemptForError("missing", "UpdateTimeToLive", EXPIRY.formatted(true, "b")))
                 .isEqualTo("ResourceNotFoundException");
         sendCall("CreateTable", SimulatedApi.formatDefinition("orders"));
@@ -170,7 +158,7 @@ class ChangeReplayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 5})
+    @ValueSource(ints = {5, 6})
     void changesNoIndexForAnotherAttemptOfARefusedCall(int version) {
         startCluster(version);
         sendCall("CreateTable", SimulatedApi.formatDefinition("orders"));
@@ -189,7 +177,7 @@ class ChangeReplayTest {
 
     @Test
     void createsNoTableForAnotherAttemptOfARefusedCreation() {
-        startCluster(5);
+        startCluster(6);
         String definition = SimulatedApi.formatDefinition("orders");
         sendCall("CreateTable", definition);
         assertThat(sendAttemptForError("create", "CreateTable", definition)).isEqualTo("ResourceInUseException");
@@ -202,7 +190,7 @@ class ChangeReplayTest {
 
     @Test
     void neitherRefusesAnAppliedCallNorConfirmsItWithAnotherTarget() {
-        startCluster(5);
+        startCluster(6);
         String definition = SimulatedApi.formatDefinition("orders");
         assertThat(sendAttemptForError("create", "CreateTable", definition)).isEmpty();
         assertThat(sendAttemptForError("expiry", "UpdateTimeToLive", EXPIRY.formatted(true, "t")))
@@ -223,7 +211,7 @@ class ChangeReplayTest {
 
     @Test
     void repeatsTheRefusalOfAnUpdateThatDoesNotFitItsTable() {
-        startCluster(5);
+        startCluster(6);
         sendCall("CreateTable", SimulatedApi.formatDefinition("orders"));
         sendCall("UpdateTimeToLive", EXPIRY.formatted(true, "t"));
         String update = EXPIRY.formatted(true, "other");
@@ -239,7 +227,7 @@ class ChangeReplayTest {
 
     @Test
     void answersTheResendOfACreationWithoutAnotherDelay() {
-        startCluster(5);
+        startCluster(6);
         sendAttempt("create", "CreateTable", SimulatedApi.formatDefinition("orders"));
         long startNanos = scenario.scheduler.getNanos();
         api.resendContext = new ResendContext(api.resendContext.signedSeconds() + 4);

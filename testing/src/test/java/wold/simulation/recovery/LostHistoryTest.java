@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.item.ConflictMode;
-import wold.item.ShardRanges;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
 import wold.metadata.ClusterMap;
@@ -52,7 +51,7 @@ class LostHistoryTest {
     private static final AccessKey KEY = new AccessKey("revoked", "secret", true, true);
     private static final long TOKEN_WINDOW_NANOS = 600 * SECOND;
 
-    private final Scenario scenario = createScenario();
+    private final Scenario scenario = new Scenario();
     private final SimulatedCluster cluster = scenario.cluster;
     private final ResetDriver driver = new ResetDriver(cluster);
     private final List<Runnable> remountActions = new ArrayList<>();
@@ -132,22 +131,6 @@ class LostHistoryTest {
                 .isBetween(1, 49);
         table.assertIndexMatchesTable();
         assertThat(table.listStoredIndexIds()).hasSize(1).doesNotContain(oldIndexId);
-    }
-
-    /** Before version 5, no RetireIds discards the old index. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void rebuildsAGlobalIndexBeforeAnUpgradeIsFinalized(int nodeIndex) {
-        new LostHistoryTest() {
-            @Override
-            Scenario createScenario() {
-                return new Scenario(ShardRanges.createEqual(3), 4);
-            }
-        }.rebuildsAGlobalIndexWhoseItemsOrEntriesAreLost(nodeIndex);
-    }
-
-    Scenario createScenario() {
-        return new Scenario();
     }
 
     @Test

@@ -47,7 +47,7 @@ class SplitLedgerTest {
 
     @Test
     void copiesOnlyTheRecordsOfTheChildsItems() {
-        startCluster(5);
+        startCluster();
         List<Operation> puts = writeItems(400);
 
         startSplit();
@@ -60,7 +60,7 @@ class SplitLedgerTest {
 
     @Test
     void abandonsASplitWhoseRecordsWouldFillTheLedger() {
-        startCluster(4);
+        startCluster();
         for (SimulatedMachine machine : cluster.machines) {
             machine.adjustSettings = settings -> new NodeSettings(
                     settings.transport(),
@@ -72,7 +72,7 @@ class SplitLedgerTest {
             machine.killProcess(SECOND);
         }
         scenario.scheduler.runFor(20 * SECOND);
-        writeItems(4_000);
+        writeItems(5_400);
 
         startSplit();
         scenario.scheduler.runFor(40 * SECOND);
@@ -83,7 +83,7 @@ class SplitLedgerTest {
 
     @Test
     void boundsTheLastBatchAfterABacklogOfLargeOutcomes() {
-        startCluster(5);
+        startCluster();
         int itemCount = 8;
         IntStream.range(0, itemCount).forEach(index -> sendWrite(0, createPut(index, 300_000)));
         scenario.scheduler.runFor(3 * SECOND);
@@ -116,7 +116,7 @@ class SplitLedgerTest {
 
     @Test
     void abandonsASplitWhoseCopyTheLargeOutcomesOutpace() {
-        startCluster(5);
+        startCluster();
         int index = IntStream.iterate(0, next -> next + 1)
                 .filter(next -> (int) KeyLayout.getPrefix(createPut(next, 0).encodeKey(schema)) < 0)
                 .findFirst()
@@ -146,7 +146,7 @@ class SplitLedgerTest {
 
     @Test
     void finishesACopiedSplitOnFullDisks() {
-        startCluster(5);
+        startCluster();
         writeItems(10);
         cluster.faultPoints.armFault((_, name, _) -> name.equals("split.afterDrainStart"), machine -> {
             for (SimulatedMachine other : cluster.machines) {
@@ -162,8 +162,8 @@ class SplitLedgerTest {
         assertThat(cluster.faultPoints.isArmed()).isFalse();
     }
 
-    private void startCluster(int version) {
-        scenario = new Scenario(ShardRanges.createEqual(1), version);
+    private void startCluster() {
+        scenario = new Scenario(ShardRanges.createEqual(1));
         cluster = scenario.cluster;
         schema = new KeySchema(scenario.simulation.createTable("plain"));
     }

@@ -5,28 +5,19 @@ import static wold.simulation.Scheduler.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import wold.item.ShardRanges;
 import wold.simulation.Scenario;
-import wold.simulation.fault.UpgradeDriver;
 import wold.simulation.recovery.ResetDriver;
 
 class RetainedTimestampTest {
-    /** Version 4 records nothing in the map, so the nodes report their expiry after the upgrade, as after a recovery. */
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void staysAboveExpiredRecordsAfterTheRetentionIsRaised(int clusterVersion) {
-        var scenario = new Scenario(ShardRanges.createEqual(1), clusterVersion);
+    @Test
+    void staysAboveExpiredRecordsAfterTheRetentionIsRaised() {
+        var scenario = new Scenario(ShardRanges.createEqual(1));
         var table = new StreamedTable(scenario);
         table.api.sendSuccessfulRequest("UpdateStreamRetention", "{'RetentionSeconds':60}");
         table.putItems("expired-", 1);
         scenario.scheduler.runFor(80 * SECOND);
         table.api.sendSuccessfulRequest("UpdateStreamRetention", "{'RetentionSeconds':86400}");
-        if (clusterVersion == 4) {
-            UpgradeDriver.finalizeUpgrade(scenario.cluster);
-            scenario.scheduler.runFor(11 * SECOND);
-        }
 
         assertReadableFromRetainedTimestamp(table);
     }

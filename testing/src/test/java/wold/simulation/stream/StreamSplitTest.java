@@ -8,21 +8,13 @@ import static wold.simulation.stream.StreamedTable.listRecords;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.ShardRanges;
-import wold.metadata.ClusterSettings;
-import wold.metadata.MapCommand;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
-import wold.simulation.SimulatedLoop;
 import wold.simulation.SimulatedNetwork.MessageFilter;
 import wold.simulation.fault.SplitDriver;
-import wold.simulation.fault.UpgradeDriver;
 
 class StreamSplitTest {
     private Scenario scenario;
@@ -30,7 +22,7 @@ class StreamSplitTest {
 
     @Test
     void keepsItsShardAndIteratorsThroughSplits() {
-        createTable(5);
+        createTable();
         List<JsonNode> shards = table.listShards();
         String iterator = table.createIterator(shards.getFirst(), "'LATEST'");
         List<String> allKeys = new ArrayList<>();
@@ -65,7 +57,7 @@ class StreamSplitTest {
 
     @Test
     void startsLatestBetweenTheWritesOfAllSources() {
-        createTable(5);
+        createTable();
         table.splitShard(0);
         JsonNode shard = table.listShards().getFirst();
 
@@ -80,7 +72,7 @@ class StreamSplitTest {
 
     @Test
     void givesANewStreamOneShardForEachDataShard() {
-        createTable(5);
+        createTable();
         table.splitShard(0);
         table.api.sendSuccessfulRequest("DeleteTable", "{'TableName':'changes'}");
         table = new StreamedTable(scenario);
@@ -94,7 +86,7 @@ class StreamSplitTest {
 
     @Test
     void skipsOrReportsTheExpiredRecordsOfAnySource() {
-        createTable(5);
+        createTable();
         table.splitShard(0);
         table.api.sendSuccessfulRequest("UpdateStreamRetention", "{'RetentionSeconds':60}");
         JsonNode shard = table.listShards().getFirst();
@@ -116,50 +108,8 @@ class StreamSplitTest {
     }
 
     @Test
-    void keepsTheLineageFromBeforeVersion5() {
-        createTable(4);
-        List<String> keys = new ArrayList<>(table.putItems("first-", 6));
-        table.splitShard(0);
-        keys.addAll(table.putItems("second-", 10));
-        List<JsonNode> shards = table.listShards();
-        List<JsonNode> records = readAllShards(shards);
-
-        UpgradeDriver.finalizeUpgrade(scenario.cluster);
-        table.splitShard(0);
-        table.splitShard(2);
-        keys.addAll(table.putItems("third-", 16));
-
-        assertThat(table.listShards()).hasSize(3).isEqualTo(shards);
-        assertThat(readAllShards(shards))
-                .containsSubsequence(records)
-                .map(record -> record.at("/dynamodb/Keys/k/S").asString())
-                .containsExactlyInAnyOrderElementsOf(keys);
-    }
-
-    /** A record of 250 KB fills a read, so that the first record after the split is unread. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 250_000})
-    void endsAClosedParentWithAnEmptyPage(int textLength) {
-        createTable(4);
-        table.putItem("a", "x".repeat(textLength));
-        table.putItem("b", "x".repeat(textLength));
-        table.splitShard(0);
-        table.putItems("later-", 8);
-        JsonNode parent = table.listShards().getFirst();
-
-        List<JsonNode> pages = table.readPages(table.createIterator(parent, "'TRIM_HORIZON'"), 1);
-        assertThat(pages).hasSize(2);
-        assertThat(listKeys(pages)).containsExactly("a", "b");
-        for (String iterator : List.of(getNextIterator(pages), table.createIterator(parent, "'LATEST'"))) {
-            JsonNode page = table.readPage(iterator, 1000);
-            assertThat(page.required("Records")).isEmpty();
-            assertThat(page.has("NextShardIterator")).isFalse();
-        }
-    }
-
-    @Test
     void hasARecordAtTheEndingSequenceNumberOfADisabledStream() {
-        createTable(5);
+        createTable();
         table.splitShard(0);
         table.putItems("key-", 6);
         table.disableStream();
@@ -175,68 +125,9 @@ class StreamSplitTest {
                 .containsExactly(listKeys(pages).getLast());
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 8})
-    void hasARecordAtTheEndingSequenceNumberOfAClosedParent(int laterItemCount) {
-        createTable(4);
-        List<String> keys = table.putItems("key-", 2);
-        table.splitShard(0);
-        table.putItems("later-", laterItemCount);
-        JsonNode parent = table.listShards().getFirst();
-
-        assertThat(table.readKeys(table.createIterator(
-                        parent,
-                        "'AT_SEQUENCE_NUMBER','SequenceNumber':"
-                                + parent.at("/SequenceNumberRange/EndingSequenceNumber"))))
-                .containsExactly(keys.getLast());
-    }
-
-    /** Each site has two nodes, so the only shard exceeds a node's share. The command is that of a leader above the size limit. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void postponesAutomaticSplitsWhileTheyWouldCloseAShard(boolean isFinalized) {
-        createTable(4);
-        List<JsonNode> shards = table.listShards();
-        SimulatedLoop loop = scenario.cluster.listLoops().getFirst();
-        SplitDriver.sendCommand(
-                loop,
-                new MapCommand.UpdateSettings(
-                        new ClusterSettings(Map.of(ClusterSettings.Setting.MAX_SHARDS.getName(), 2))));
-        scenario.scheduler.runFor(SECOND);
-        SplitDriver.sendCommand(loop, new MapCommand.StartSplit(0, scenario.cluster.ranges.getRange(0)));
-        scenario.scheduler.runFor(20 * SECOND);
-        assertThat(SplitDriver.findNewestRanges(scenario.cluster).getSplits()).isEmpty();
-
-        if (isFinalized) {
-            UpgradeDriver.finalizeUpgrade(scenario.cluster);
-        } else {
-            table.disableStream();
-        }
-        scenario.waitUntil(
-                "the shard has split",
-                () -> SplitDriver.findNewestRanges(scenario.cluster).getDataShardCount() == 2);
-        scenario.scheduler.runFor(SECOND);
-
-        assertThat(table.listShards().equals(shards)).isEqualTo(isFinalized);
-    }
-
     @Test
-    @ExpectedToFail(
-            value = "before version 5, the map cannot record that a split leaves a stream's shards unchanged",
-            withExceptions = AssertionError.class)
-    void keepsItsShardThroughAnOperatorsSplitBeforeVersion5() {
-        createTable(4);
-        List<JsonNode> shards = table.listShards();
-
-        table.splitShard(0);
-
-        assertThat(table.listShards()).isEqualTo(shards);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void resolvesADisabledStreamBeforeTheSplitIsPublished(int version) {
-        createTable(version);
+    void resolvesADisabledStreamBeforeTheSplitIsPublished() {
+        createTable();
         table.putItems("key-", 3);
         table.disableStream();
         String iterator = table.createIterator(table.listShards().getFirst(), "'TRIM_HORIZON'");
@@ -254,7 +145,7 @@ class StreamSplitTest {
 
     @Test
     void failsInsteadOfPassingAnUnpublishedSplit() {
-        createTable(5);
+        createTable();
         String iterator = table.createIterator(table.listShards().getFirst(), "'LATEST'");
 
         Runnable deliverEntries = applyUnpublishedSplit();
@@ -266,8 +157,8 @@ class StreamSplitTest {
         assertThat(table.readKeys(iterator)).containsExactlyInAnyOrderElementsOf(keys);
     }
 
-    private void createTable(int clusterVersion) {
-        scenario = new Scenario(ShardRanges.createEqual(1), clusterVersion);
+    private void createTable() {
+        scenario = new Scenario(ShardRanges.createEqual(1));
         table = new StreamedTable(scenario);
     }
 
@@ -281,12 +172,5 @@ class StreamSplitTest {
                 address == metadataShard && Scenario.isRaftMessage(type) ? MessageFilter.DROP : MessageFilter.PASS);
         scenario.scheduler.runFor(SECOND);
         return deliverEntries;
-    }
-
-    private List<JsonNode> readAllShards(List<JsonNode> shards) {
-        return shards.stream()
-                .flatMap(shard ->
-                        listRecords(table.readPages(table.createIterator(shard, "'TRIM_HORIZON'"), 3)).stream())
-                .toList();
     }
 }

@@ -5,7 +5,6 @@ import static wold.simulation.Scheduler.SECOND;
 
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
-import wold.item.ShardRanges;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
 import wold.transaction.stream.StreamHost;
@@ -30,25 +29,6 @@ class StreamStatusTest {
         deliverRequests.run();
         scenario.scheduler.runFor(15 * SECOND);
         description = api.sendSuccessfulRequest("DescribeTable", "{'TableName':'changes'}");
-        assertThat(description.at("/Table/TableStatus").asString()).isEqualTo("ACTIVE");
-    }
-
-    /** The backup of release 0.4.0 omits any other table. */
-    @Test
-    void reportsAnActiveTableBeforeTheFinalization() {
-        var scenario = new Scenario(ShardRanges.createEqual(3), 4);
-        var api = new SimulatedApi(scenario.cluster);
-        api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("changes"));
-        scenario.dropMessages(StreamHost.REQUEST_TYPE);
-        var _ = api.startRequest(
-                "UpdateTable",
-                "{'TableName':'changes','StreamSpecification':{'StreamEnabled':true,'StreamViewType':'KEYS_ONLY'}}",
-                0);
-        scenario.scheduler.runFor(SECOND);
-
-        JsonNode description = api.sendSuccessfulRequest("DescribeTable", "{'TableName':'changes'}");
-
-        assertThat(description.at("/Table/LatestStreamArn").asString()).isNotEmpty();
         assertThat(description.at("/Table/TableStatus").asString()).isEqualTo("ACTIVE");
     }
 }

@@ -1,25 +1,19 @@
 package wold.simulation.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.stream.StreamedTable.listKeys;
 import static wold.simulation.stream.StreamedTable.listRecords;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.item.ShardRanges;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedMachine;
-import wold.simulation.SimulatedNetwork.MessageFilter;
-import wold.simulation.fault.UpgradeDriver;
-import wold.transaction.stream.StreamHost;
 
 /** Compares AT_TIMESTAMP with a filter of all records. */
 class WallTimeSearchTest {
@@ -30,7 +24,7 @@ class WallTimeSearchTest {
     @ParameterizedTest
     @CsvSource({"0, 6", "2, 12", "1, 45"})
     void findsEachWallTimeAfterClockStepsAndARestart(int splitCount, int stepCount) {
-        createTable(5);
+        createTable();
         for (int index = 0; index < splitCount; index++) {
             table.splitShard(0);
         }
@@ -47,29 +41,10 @@ class WallTimeSearchTest {
         assertFindsEachWallTime();
     }
 
-    @Test
-    void findsTheWallTimesOnBothSidesOfTheFinalization() {
-        createTable(4);
-        for (int round = 0; round < 4; round++) {
-            table.putItems("old-" + round + "-", 2);
-            scenario.scheduler.runFor(15 * SECOND);
-        }
-        restartMachines();
-        UpgradeDriver.finalizeUpgrade(scenario.cluster);
-        table.putItems("new-", 2);
-        setClockOffsets(-400_000);
-        for (int round = 0; round < 8; round++) {
-            scenario.scheduler.runFor(50 * SECOND);
-            table.putItems("behind-" + round + "-", 1);
-        }
-
-        assertFindsEachWallTime();
-    }
-
     /** The skipped records are within 10 s of the time, and a gateway reads only one of them in a round trip. */
     @Test
     void returnsNoEmptyPageAfterManySkippedRecords() {
-        createTable(5);
+        createTable();
         for (int index = 0; index < 60; index++) {
             table.putItem("skipped-" + index, "x".repeat(40_000));
         }
@@ -80,56 +55,6 @@ class WallTimeSearchTest {
         String iterator = createIterator(startSeconds);
 
         assertThat(listKeys(List.of(table.readPage(iterator, 1)))).isEqualTo(keys);
-    }
-
-    @Test
-    void returnsNoEmptyPageAfterASearchOfUnindexedRecords() {
-        assertFirstPageAfterUnindexedRecords(0);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a search of records that the index lacks returns an empty page after 1.5 s",
-            withExceptions = AssertionError.class)
-    void returnsNoEmptyPageAfterASlowSearchOfUnindexedRecords() {
-        assertFirstPageAfterUnindexedRecords(800);
-    }
-
-    @Test
-    void findsTheWallTimeOfUnindexedRecordsWhileAClockIsBehind() {
-        createTable(4);
-        long startSeconds = getWallSeconds() - 2;
-        List<String> keys = new ArrayList<>(table.putItems("before-", 3));
-        setClockOffsets(-60_000);
-        for (int index = 0; index < 25; index++) {
-            scenario.scheduler.runFor(SECOND);
-            keys.addAll(table.putItems("during-" + index + "-", 1));
-        }
-        restartMachines();
-        UpgradeDriver.finalizeUpgrade(scenario.cluster);
-
-        assertThat(table.readKeys(createIterator(startSeconds))).isEqualTo(keys);
-    }
-
-    /** The skipped records have 30 MB, and are within 10 s of the time. */
-    private void assertFirstPageAfterUnindexedRecords(int requestDelayMillis) {
-        createTable(4);
-        for (int index = 0; index < 80; index++) {
-            table.putItem("skipped", "x".repeat(380_000 + index));
-        }
-        scenario.scheduler.runFor(2 * SECOND);
-        long startSeconds = getWallSeconds() - 1;
-        List<String> keys = table.putItems("key-", 1);
-        restartMachines();
-        UpgradeDriver.finalizeUpgrade(scenario.cluster);
-        String iterator = createIterator(startSeconds);
-        scenario.cluster.network.addFilter((_, _, type, _) ->
-                type == StreamHost.REQUEST_TYPE ? requestDelayMillis * MILLISECOND : MessageFilter.PASS);
-
-        List<JsonNode> pages = table.readPages(iterator, 1);
-
-        assertThat(listKeys(pages)).isEqualTo(keys);
-        assertThat(pages).noneMatch(page -> page.path("Records").isEmpty());
     }
 
     private long getWallSeconds() {
@@ -165,8 +90,8 @@ class WallTimeSearchTest {
         return record.requiredAt("/dynamodb/ApproximateCreationDateTime").asLong();
     }
 
-    private void createTable(int clusterVersion) {
-        scenario = new Scenario(ShardRanges.createEqual(1), clusterVersion);
+    private void createTable() {
+        scenario = new Scenario(ShardRanges.createEqual(1));
         table = new StreamedTable(scenario);
     }
 

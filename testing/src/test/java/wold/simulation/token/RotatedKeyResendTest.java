@@ -27,7 +27,7 @@ class RotatedKeyResendTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void appliesAnUpdateOnce(boolean hasIndex) {
-        createTable(5, hasIndex);
+        createTable(6, hasIndex);
 
         selectKey(0);
         var _ = table.startRequest("UpdateItem", INCREMENT);
@@ -42,7 +42,7 @@ class RotatedKeyResendTest {
 
     @Test
     void keepsALaterWriteAfterTheRetryOfABatch() {
-        createTable(5, false);
+        createTable(6, false);
         String batch = "{'RequestItems':{'members':[{'PutRequest':{" + MemberTable.formatPut("member", "b") + "}}]}}";
         selectKey(0);
         table.api.sendSuccessfulRequest("BatchWriteItem", batch);
@@ -57,7 +57,7 @@ class RotatedKeyResendTest {
 
     @Test
     void confirmsTheRetryOfACreation() {
-        createTable(5, false);
+        createTable(6, false);
         selectKey(0);
         table.api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("orders"));
 
@@ -72,7 +72,7 @@ class RotatedKeyResendTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void appliesAnUpdateOnceAcrossTheFinalization(boolean hasIndex) {
-        createTable(4, hasIndex);
+        createTable(5, hasIndex);
         selectKey(0);
         table.sendSuccessfulRequest("UpdateItem", INCREMENT);
         for (int index = 1; index <= 100; index++) {

@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import wold.catalog.Catalog;
 import wold.gateway.api.Call;
@@ -22,7 +21,7 @@ record ArchiveDescriptionRequest(Call call, boolean includesTables, long knownEv
             Collection<TableDefinition> tables,
             DeletedTables deletedTables,
             Streams streams,
-            @Nullable TableEvents events,
+            TableEvents events,
             int nextTableId,
             int deletionCount) {}
 
@@ -61,7 +60,7 @@ record ArchiveDescriptionRequest(Call call, boolean includesTables, long knownEv
 
     private void writeDescription(JsonGenerator json, CatalogState state, long clockTimestamp, long wallMillis) {
         TableEvents events = state.events();
-        long timestamp = Math.max(clockTimestamp, events == null ? 0 : events.getLastTimestamp());
+        long timestamp = Math.max(clockTimestamp, events.getLastTimestamp());
         json.writeStringProperty("CurrentTimestamp", Long.toString(timestamp))
                 .writeStringProperty("CurrentMillis", Long.toString(wallMillis + (timestamp - clockTimestamp) / 1_000))
                 .writeNumberProperty("NextTableNumber", state.nextTableId())
@@ -77,14 +76,12 @@ record ArchiveDescriptionRequest(Call call, boolean includesTables, long knownEv
         json.writeArrayPropertyStart("Tables");
         state.tables().forEach(table -> writeTable(json, table));
         json.writeEndArray();
-        if (events != null) {
-            json.writeNumberProperty("TableEventCount", events.count());
-            if (includesTables) {
-                List<TableEvents.Event> newEvents = events.listEventsAfter(knownEventCount);
-                writeEvents(json, newEvents);
-                writeDeletedTables(json, state.deletedTables(), newEvents);
-                writePreviousDefinitions(json, events);
-            }
+        json.writeNumberProperty("TableEventCount", events.count());
+        if (includesTables) {
+            List<TableEvents.Event> newEvents = events.listEventsAfter(knownEventCount);
+            writeEvents(json, newEvents);
+            writeDeletedTables(json, state.deletedTables(), newEvents);
+            writePreviousDefinitions(json, events);
         }
     }
 

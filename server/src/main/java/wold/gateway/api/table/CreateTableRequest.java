@@ -87,9 +87,7 @@ public final class CreateTableRequest implements Runnable {
                         false,
                         ConflictMode.EXCLUSIVE)
                 .withIndexes(IndexSpecification.resolveIndexes(indexes, keys, types))
-                .withOptions(TableOptions.DEFAULT
-                        .withTags(tags)
-                        .withIdempotencyRequired(call.getContext().catalog().isVersion5Active())));
+                .withOptions(TableOptions.DEFAULT.withTags(tags).withIdempotencyRequired(true)));
         KeyDefinitions.requireUsedTypes(definition, types);
     }
 

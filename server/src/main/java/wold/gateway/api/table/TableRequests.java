@@ -293,16 +293,9 @@ public final class TableRequests {
 
     private static void respondWithStreamFailure(
             Call call, MapStatus status, TableDefinition table, TableUpdate.StreamChange change) {
-        Catalog catalog = call.getContext().catalog();
         if (status == MapStatus.ALREADY_EXISTS) {
-            // Cluster version 4 has one status for two errors, so the error of an attempt from that time is unknown.
-            respondWithStreamFailure(
-                    call,
-                    catalog.isVersion5Active()
-                            ? MapStatus.REPEATED
-                            : catalog.getStreams().getRefusalStatus(table.id()),
-                    table,
-                    change);
+            // A call recorded at cluster version 4 has one status for two errors, so its error is unknown.
+            respondWithFailure(call, MapStatus.REPEATED, table.name());
         } else if (status == MapStatus.STREAM_UNCHANGED) {
             call.sendResponse(ApiError.VALIDATION.toResponse(
                     (change.view() == null ? "Table has no stream to disable" : "Table already has an enabled stream")
@@ -321,13 +314,10 @@ public final class TableRequests {
         }
     }
 
-    /** From cluster version 5, the error's type depends only on {@code status}, which every attempt of a call shares. */
+    /** The error's type depends only on {@code status}, which every attempt of a call shares. */
     static void respondWithFailure(Call call, MapStatus status, String name) {
-        Catalog catalog = call.getContext().catalog();
-        TableDefinition table = catalog.getTable(name);
-        boolean mayBeInTransition =
-                status == MapStatus.IN_TRANSITION || (status == MapStatus.NOT_FOUND && !catalog.isVersion5Active());
-        if (mayBeInTransition && table != null && !table.isActive()) {
+        TableDefinition table = call.getContext().catalog().getTable(name);
+        if (status == MapStatus.IN_TRANSITION && table != null && !table.isActive()) {
             call.sendResponse(ApiError.RESOURCE_IN_USE.toResponse(Tables.describeInactiveTable(table)));
             return;
         }
@@ -367,9 +357,7 @@ public final class TableRequests {
         Optional<StreamDefinition> stream =
                 call.getContext().catalog().getStreams().findLatestStream(table.id());
         // Until every shard has opened the stream, a write can lack a record.
-        // The backup of release 0.4.0 omits a table that is not ACTIVE.
-        boolean isStreamChanging = call.getContext().catalog().isVersion5Active()
-                && stream.filter(StreamDefinition::isChanging).isPresent();
+        boolean isStreamChanging = stream.filter(StreamDefinition::isChanging).isPresent();
         call.respondWithObject(json -> {
             json.writeObjectPropertyStart(memberName)
                     .writeStringProperty("TableArn", tableArn)

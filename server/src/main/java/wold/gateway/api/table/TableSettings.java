@@ -44,14 +44,7 @@ final class TableSettings {
                 requiresInvocationId,
                 logsAccess,
                 provisioning.resolveChanges(call.getContext().encryptsFiles()));
-        boolean isVersion5Active = call.getContext().catalog().isVersion5Active();
-        if (Boolean.TRUE.equals(requiresIdempotency) && !isVersion5Active) {
-            throw new ValidationException(IDEMPOTENCY_REQUIRED
-                    + " needs cluster version 5. Complete the upgrade with `wold cluster finalize`");
-        }
-        return requiresIdempotency == null || !isVersion5Active
-                ? update
-                : new TableUpdate.IdempotencyChange(requiresIdempotency, update);
+        return requiresIdempotency == null ? update : new TableUpdate.IdempotencyChange(requiresIdempotency, update);
     }
 
     /** Includes the tags, so that a backup reads them atomically with the other settings. */
