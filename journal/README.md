@@ -637,3 +637,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [write-repeats-in-rekeyed-table](bugs/write-repeats-in-rekeyed-table.md): A plain write applied twice in a table that was recreated with another key.
 - [wrong-leader-clock-moves-cut](bugs/wrong-leader-clock-moves-cut.md): One leader's wrong clock moved an archive's cut.
 - [wrong-node-clock-stops-reader](bugs/wrong-node-clock-stops-reader.md): One node's wrong clock stopped stream readers and the archiver.
+
+### Since 0.5.0
+
+- [export-replaces-definition](bugs/export-replaces-definition.md): `restore --replace` of an export dropped the table's definition.

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -99,6 +101,115 @@ class RestoreSchemaTest extends BackupTestBase {
                         .requireSuccess())
                 .contains("lacks the index uniqueness", "lacks the index attribute")
                 .doesNotContain("unchanged");
+    }
+
+    @Test
+    void keepsTheDefinitionOfATableThatAnExportReplaces() throws IOException {
+        TableSchema expected = createDefinedTable("orders");
+
+        runImport(writeExport("orders", createOrders("c1", "c2")), "--replace").requireSuccess();
+
+        requireDefinition(expected);
+        for (String indexName : List.of("local-day", "unique-card")) {
+            assertThat(client.callCluster("Scan", Map.of("TableName", "orders", "IndexName", indexName))
+                            .path("Items"))
+                    .as(indexName)
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void keepsTheDefinitionOfATableThatWasCreatedAfterTheExportWasStaged() throws IOException {
+        Path export = writeExport("staged", createOrders("c1", "c2"));
+        runImport(export, "--stage-only").requireSuccess();
+        TableSchema expected = createDefinedTable("staged");
+
+        runImport(export, "--replace").requireSuccess();
+
+        requireDefinition(expected);
+        assertThat(scanTable("staged")).hasSize(2);
+        assertThat(listTables()).noneMatch(name -> name.startsWith("staged."));
+    }
+
+    @Test
+    void keepsASettingThatChangesDuringTheLoad() throws IOException {
+        var _ = createDefinedTable("changed");
+        Path export = writeExport("changed", createOrders("c1"));
+        String options = "--partition-key id:S --sort-key rank:N --skip-token-wait --replace";
+
+        Run run = runThroughProxy(export, options, (operation, _) -> {
+            if (operation.equals("FenceShards")) {
+                new ClusterClient(client)
+                        .callOperation("UpdateTable", Map.of("TableName", "changed", "ConflictMode", "EXCLUSIVE"));
+            }
+            return InterceptingProxy.refuseIf(false);
+        });
+
+        assertThat(run.requireFailure()).contains("table changed has changed during the restore");
+        TableSchema expected = fetchSchema("changed");
+        runRestore(export, options).requireSuccess();
+        requireDefinition(expected);
+    }
+
+    @Test
+    void replacesNoTableWhoseIndexesAnExportCannotHave() throws IOException {
+        TableSchema expected = createDefinedTable("cards");
+        Path export = writeExport("cards", createOrders("c1", "c1"));
+
+        assertThat(runRestore(export, "--partition-key rank:N --skip-token-wait --replace")
+                        .requireFailure())
+                .contains("other keys", "local-day", "unique-card");
+        assertThat(runImport(export, "--replace").requireFailure()).contains("violate the unique index unique-card");
+
+        assertThat(fetchSchema("cards")).isEqualTo(expected);
+    }
+
+    private static List<String> createOrders(String... cards) {
+        return IntStream.range(0, cards.length)
+                .mapToObj(index -> """
+                        {"id":{"S":"m"},"rank":{"N":"%d"},"day":{"S":"monday"},"card":{"S":"%s"}}\
+                        """.formatted(index, cards[index]))
+                .toList();
+    }
+
+    /** No setting of the table has its default value. */
+    private TableSchema createDefinedTable(String name) {
+        var retrying = new ClusterClient(client);
+        retrying.callOperation("CreateTable", JsonFiles.MAPPER.readTree("""
+                {"TableName": "%s", "Tags": [{"Key": "team", "Value": "loyalty"}], "IdempotencyRequired": false,
+                 "BillingMode": "PAY_PER_REQUEST", "TableClass": "STANDARD_INFREQUENT_ACCESS",
+                 "KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}, {"AttributeName": "rank", "KeyType": "RANGE"}],
+                 "AttributeDefinitions": [
+                   {"AttributeName": "id", "AttributeType": "S"}, {"AttributeName": "rank", "AttributeType": "N"},
+                   {"AttributeName": "day", "AttributeType": "S"}, {"AttributeName": "card", "AttributeType": "S"}],
+                 "LocalSecondaryIndexes": [{"IndexName": "local-day", "Projection": {"ProjectionType": "ALL"}, "KeySchema": [
+                   {"AttributeName": "id", "KeyType": "HASH"}, {"AttributeName": "day", "KeyType": "RANGE"}]}],
+                 "GlobalSecondaryIndexes": [{"IndexName": "unique-card", "Unique": true, "Projection": {"ProjectionType": "KEYS_ONLY"},
+                   "KeySchema": [{"AttributeName": "card", "KeyType": "HASH"}]}]}
+                """.formatted(name)));
+        retrying.callOperation("UpdateTable", Map.of("TableName", name, "ConflictMode", "PIPELINED"));
+        retrying.callOperation(
+                "UpdateTimeToLive",
+                Map.of(
+                        "TableName",
+                        name,
+                        "TimeToLiveSpecification",
+                        Map.of("Enabled", true, "AttributeName", "expires_at")));
+        return fetchSchema(name);
+    }
+
+    private void requireDefinition(TableSchema expected) {
+        TableSchema actual = fetchSchema(expected.name());
+        assertThat(actual.tableId()).isNotEqualTo(expected.tableId());
+        assertThat(actual.timeToLiveAttribute()).isEqualTo("expires_at");
+        assertThat(actual.conflictMode()).isEqualTo(expected.conflictMode());
+        assertThat(actual.getIndexDefinitions()).hasSize(2).isEqualTo(expected.getIndexDefinitions());
+        assertThat(actual.withoutTimeToLiveAndGlobalIndexes().options())
+                .isEqualTo(expected.withoutTimeToLiveAndGlobalIndexes().options());
+    }
+
+    private TableSchema fetchSchema(String name) {
+        return TableSchema.fetchSchema(new ClusterClient(client), name).orElseThrow();
     }
 
     private void createIndex(String indexName, String attributeName, boolean isUnique) {

@@ -154,7 +154,7 @@ final class Restore {
         String rate = loadFiles(tasks, throttle);
         targets.forEach(target -> GlobalIndexes.addIndexes(
                 cluster,
-                target.export().schema(),
+                target.state().getDefinition(),
                 target.state().getStagingTable().name()));
         targets.forEach(target -> GlobalIndexes.awaitBackfills(
                 cluster, target.state().getStagingTable().name(), log));
@@ -182,6 +182,7 @@ final class Restore {
             waitForTokenExpiry(startNanos);
         }
         long generation = verifyItemCounts(targets, throttle);
+        targets.forEach(target -> target.state().requireInheritedDefinition());
         targets.forEach(this::reportOmittedIndexes);
         targets.forEach(this::reportOmittedIdempotency);
         publishTables(targets, generation);
@@ -199,7 +200,7 @@ final class Restore {
     }
 
     private void reportOmittedIndexes(Target target) {
-        var restoredIndexes = target.export().schema().getIndexDefinitions();
+        var restoredIndexes = target.state().getDefinition().getIndexDefinitions();
         target.state().fetchTarget().stream()
                 .flatMap(live -> live.getIndexDefinitions().entrySet().stream())
                 .filter(index -> !index.getValue().equals(restoredIndexes.get(index.getKey())))
@@ -268,8 +269,8 @@ final class Restore {
         // All targets come from one backup or export.
         int epoch = fetchVerifiedEpoch(targets.getFirst().export());
         var publications = targets.stream()
-                .map(target -> target.export()
-                        .schema()
+                .map(target -> target.state()
+                        .getDefinition()
                         .createPublication(
                                 target.state().getStagingTable(),
                                 target.name(),

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import wold.tools.archive.ArchiveCut;
 import wold.tools.cluster.CommandException;
 
@@ -32,6 +34,7 @@ final class RestoreState {
     private final String targetName;
     private final UUID selectionId;
     private final StateTable stateTable;
+    private TableSchema definition;
     private @Nullable TableSchema staging;
     private @Nullable String replacedTableId;
 
@@ -40,6 +43,7 @@ final class RestoreState {
         this.cluster = cluster;
         this.export = export;
         this.targetName = targetName;
+        definition = export.schema();
         stateTable = new StateTable(cluster, RestoreTables.getStateName(targetName));
     }
 
@@ -85,6 +89,36 @@ final class RestoreState {
 
     void setReplacedTable(TableSchema live) {
         replacedTableId = live.tableId();
+        definition = export.schema().withDefaultsOf(live);
+    }
+
+    /** Returns the schema of the export, completed by that of the replaced table. */
+    TableSchema getDefinition() {
+        return definition;
+    }
+
+    /** Throws if the publication would lose a setting or an index that the export takes from the replaced table. */
+    void requireInheritedDefinition() {
+        if (definition.equals(export.schema())) {
+            return;
+        }
+        if (fetchTarget()
+                .filter(live -> Objects.equals(live.tableId(), replacedTableId))
+                .filter(live -> !export.schema().withDefaultsOf(live).equals(definition))
+                .isPresent()) {
+            throw new CommandException(
+                    "the definition of table %s has changed during the restore, which has not replaced it; repeat the command"
+                            .formatted(targetName));
+        }
+        List<String> failedNames = fetchStagingTable(formatReference(getStagingTable())).stream()
+                .flatMap(table -> definition.getIndexDefinitions().keySet().stream()
+                        .filter(name -> !table.getIndexDefinitions().containsKey(name)))
+                .toList();
+        if (!failedNames.isEmpty()) {
+            throw new CommandException(
+                    "the items of the input violate the unique index %s of table %s, which is unchanged; delete that index and repeat the command, or give up by deleting the tables whose names start with %s"
+                            .formatted(String.join(", ", failedNames), targetName, stateTable.name()));
+        }
     }
 
     @Nullable
@@ -128,6 +162,14 @@ final class RestoreState {
             deleteNewTables(newName, generation == 1);
             throw createConcurrentRunError();
         }
+    }
+
+    /** A staging table is created with its options, so one with those of an earlier state of the replaced table is not resumed. */
+    private String formatInheritedOptions() {
+        Map<String, JsonNode> options = definition.options();
+        return options == null || export.schema().options() != null
+                ? ""
+                : " " + DataFile.computeMd5(JsonFiles.encodeLines(List.of(new TreeMap<>(options))));
     }
 
     /**
@@ -228,8 +270,7 @@ final class RestoreState {
     /** Returns the reference of the table to load, which a concurrent run may have created. */
     private String createStagingTable(String key, String name, boolean omitsEncryptionSetting) {
         try {
-            (omitsEncryptionSetting ? export.schema().withoutEncryptionSetting() : export.schema())
-                    .createTable(cluster, name);
+            (omitsEncryptionSetting ? definition.withoutEncryptionSetting() : definition).createTable(cluster, name);
         } catch (CommandException exception) {
             String cause = String.valueOf(exception.getMessage());
             throw new CommandException(
@@ -255,8 +296,8 @@ final class RestoreState {
         }
     }
 
-    private static String formatReference(TableSchema table) {
-        return table.name() + " " + table.tableId();
+    private String formatReference(TableSchema table) {
+        return table.name() + " " + table.tableId() + formatInheritedOptions();
     }
 
     private Optional<TableSchema> fetchStagingTable(String reference) {

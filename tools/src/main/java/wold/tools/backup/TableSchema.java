@@ -19,6 +19,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import wold.item.TableDefinition;
 import wold.item.TableDefinition.KeyAttribute;
+import wold.tools.cluster.CommandException;
 
 /**
  * What a restore needs to create a table.
@@ -176,8 +177,40 @@ public record TableSchema(
         return options != null && options.containsKey(IDEMPOTENCY_REQUIRED);
     }
 
+    /**
+     * Returns this schema with those settings and indexes of {@code replaced} that it does not define. An export defines only keys, and a
+     * backup of a release before 0.4.0 has no options.
+     */
+    TableSchema withDefaultsOf(TableSchema replaced) {
+        if (options != null) {
+            return this;
+        }
+        if (!keys.equals(replaced.keys) && !replaced.getIndexDefinitions().isEmpty()) {
+            throw new CommandException(
+                    "table %s has other keys than the input, which therefore cannot keep its indexes %s; correct the keys, or delete the table"
+                            .formatted(
+                                    replaced.name,
+                                    replaced.getIndexDefinitions().keySet()));
+        }
+        return new TableSchema(
+                name,
+                keys,
+                creationTime,
+                conflictMode == null ? replaced.conflictMode : conflictMode,
+                describesExport() ? replaced.timeToLiveAttribute : timeToLiveAttribute,
+                deletionProtected,
+                tableId,
+                restored,
+                settingsVersion,
+                replaced.options);
+    }
+
+    private boolean describesExport() {
+        return creationTime.isEmpty();
+    }
+
     TableSchema withoutEncryptionSetting() {
-        return copyWithoutOption(ENCRYPTION_OPTION, timeToLiveAttribute);
+        return options == null ? this : copyWithoutOption(ENCRYPTION_OPTION, timeToLiveAttribute);
     }
 
     public TableSchema withoutTimeToLiveAndGlobalIndexes() {
@@ -237,7 +270,7 @@ public record TableSchema(
         }
         cluster.callUnlessError("CreateTable", request, "ResourceInUseException");
         // A table of a backup keeps its behavior. CreateTable cannot say so, because release 0.4.0 rejects the member.
-        if (!creationTime.isEmpty()
+        if ((options != null || !describesExport())
                 && !requiresIdempotency()
                 && cluster.callOperation("DescribeTable", Map.of("TableName", targetName))
                         .path("Table")
