@@ -45,6 +45,7 @@ import wold.transaction.participant.Participant;
 import wold.transaction.participant.PlainAttempts;
 import wold.transaction.participant.PlainWriter;
 import wold.transaction.participant.TailItems;
+import wold.transaction.participant.VoteAdmission;
 import wold.transaction.participant.VoteReporter;
 import wold.transaction.participant.VoteResolver;
 import wold.transaction.participant.VoteSweeper;
@@ -155,8 +156,7 @@ final class LoopAssembly {
         var items = new TailItems(context, timers, markClock, admission, memory, conflictModes);
         var indexChanges = new IndexChanges();
         var waiters = new MarkWaiters(context, timers, admission, memory);
-        var writeSets =
-                new WriteSetEvaluator(timers, contention, admission, memory, conflictModes, items, indexChanges);
+        var writeSets = new WriteSetEvaluator(timers, contention, memory, conflictModes, items, indexChanges);
         var hotItems = new HotItemPolicy(context, markClock, contention, deferrals, memory, conflictModes, items);
         var outcomeQueries =
                 new OutcomeQueries(context, router, timers, markClock, admission, watermarks, memory, sender, items);
@@ -165,8 +165,7 @@ final class LoopAssembly {
         var voter = new Voter(
                 context,
                 markClock,
-                policy,
-                admission,
+                new VoteAdmission(policy, admission, memory, sender, items, writeSets),
                 memory,
                 sender,
                 items,

@@ -11,6 +11,7 @@ import wold.runtime.ShardStore;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
+import wold.transaction.protocol.ShardCatalog;
 import wold.transaction.replica.ShardLeader;
 
 /**
@@ -59,17 +60,17 @@ final class CapacityMeter {
     }
 
     /** A gateway's outdated catalog can have a failed or deleted index, whose entries are not installed and count nothing. */
-    static boolean isDroppedEntry(ShardLeader leader, byte[] key) {
-        return KeyLayout.isGlobalEntry(key) && !leader.hasEntries(KeyLayout.getTableId(key));
+    static boolean isDroppedEntry(ShardCatalog catalog, byte[] key) {
+        return KeyLayout.isGlobalEntry(key) && !catalog.hasEntries(KeyLayout.getTableId(key));
     }
 
     /** Adds the units to the changes of a yes vote's {@code effects}, and returns them as {@link Vote#writeUnits}. */
-    List<Integer> addUnits(ShardLeader leader, List<WriteSet.Effect> effects) {
+    List<Integer> addUnits(ShardCatalog catalog, List<WriteSet.Effect> effects) {
         List<ItemChange> changes = new ArrayList<>();
         for (int index = 0; index < effects.size(); index++) {
             WriteSet.Effect effect = effects.get(index);
             ItemChange change = Objects.requireNonNull(effect.change());
-            int units = isDroppedEntry(leader, change.key())
+            int units = isDroppedEntry(catalog, change.key())
                     ? 0
                     : Math.max(
                             index < oldItemUnits.length ? oldItemUnits[index] : Items.getWriteUnits(effect.oldItem()),

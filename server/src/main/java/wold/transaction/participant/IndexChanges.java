@@ -16,7 +16,7 @@ import wold.item.ValidationException;
 import wold.transaction.protocol.EntryWrite;
 import wold.transaction.protocol.Operation;
 import wold.transaction.protocol.PayloadSizes;
-import wold.transaction.replica.ShardLeader;
+import wold.transaction.protocol.ShardCatalog;
 import wold.transaction.support.RequestMemory;
 
 /** Derives the changes of index entries from the change of their item. */
@@ -51,19 +51,21 @@ public final class IndexChanges {
         return cached.indexes();
     }
 
-    /** Returns whether an operation maintains an index that {@code leader} has dropped. Its entries must not decline a write as too large. */
-    public boolean hasDroppedIndex(ShardLeader leader, List<Operation> operations) {
+    /** Returns whether an operation maintains an index that {@code catalog} has dropped. Its entries must not decline a write as too large. */
+    public boolean hasDroppedIndex(ShardCatalog catalog, List<Operation> operations) {
         return operations.stream()
                 .flatMap(operation -> listIndexes(operation).stream())
                 .map(IndexSchema::getDefinition)
-                .anyMatch(index -> index.isGlobal() && index.status().isMaintained() && !leader.hasEntries(index.id()));
+                .anyMatch(
+                        index -> index.isGlobal() && index.status().isMaintained() && !catalog.hasEntries(index.id()));
     }
 
     /** Returns the operations on global entries for a change of an item, or none if that is invalid. */
     public List<Operation> predictEntries(
-            ShardLeader leader, Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
+            ShardCatalog catalog, Operation operation, byte @Nullable [] oldItem, byte @Nullable [] newItem) {
         try {
-            return createGlobalOperations(leader, computeChanges(leader, operation, oldItem, newItem, false));
+            List<EntryChange> changes = computeChanges(catalog, operation, oldItem, newItem, false);
+            return changes == null ? List.of() : createGlobalOperations(changes);
         } catch (ValidationException _) {
             return List.of();
         }
@@ -81,9 +83,13 @@ public final class IndexChanges {
         return Digest.compute(scratch.getArray(), 0, scratch.getLength()).high() | 1;
     }
 
-    /** Omits the entries that stay the same. Throws {@link ValidationException} if {@code newItem} does not fit an index that {@code leader} still has. */
+    /**
+     * Omits the entries that stay the same. Returns null if the others exceed the size limit of a transaction. Throws {@link
+     * ValidationException} if {@code newItem} does not fit an index that {@code catalog} still has.
+     */
+    @Nullable
     List<EntryChange> computeChanges(
-            ShardLeader leader,
+            ShardCatalog catalog,
             Operation operation,
             byte @Nullable [] oldItem,
             byte @Nullable [] newItem,
@@ -102,7 +108,7 @@ public final class IndexChanges {
             if (newItem != null
                     && (!index.getDefinition().isGlobal()
                             || (newEntry == null
-                                    && leader.hasEntries(index.getDefinition().id())))) {
+                                    && catalog.hasEntries(index.getDefinition().id())))) {
                 index.checkChange(oldItem, newItem);
             }
             byte[] oldValue = oldEntry == null ? null : oldEntry.value();
@@ -116,13 +122,13 @@ public final class IndexChanges {
                 byteCount += newEntry.key().length + PayloadSizes.getItemBytes(newEntry.value());
             }
             if (byteCount > RequestMemory.MAX_TRANSACTION_BYTES) {
-                throw new ValidationException(RequestMemory.TRANSACTION_TOO_LARGE);
+                return null;
             }
         }
         return changes;
     }
 
-    List<Operation> createGlobalOperations(ShardLeader leader, List<EntryChange> changes) {
+    List<Operation> createGlobalOperations(List<EntryChange> changes) {
         List<Operation> operations = new ArrayList<>(changes.size());
         for (EntryChange change : changes) {
             if (change.index.getDefinition().isGlobal()) {

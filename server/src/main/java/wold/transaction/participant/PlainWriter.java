@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
-import wold.expression.WriteEvaluator;
-import wold.expression.WritePrograms;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.ledger.LedgerEntry;
@@ -49,7 +47,6 @@ public final class PlainWriter {
     private final HotItemPolicy hotItems;
     private final OutcomeQueries outcomeQueries;
     private final PlainAttempts attempts;
-    private final WriteEvaluator evaluator = new WriteEvaluator();
 
     public PlainWriter(
             LoopContext context,
@@ -370,14 +367,13 @@ public final class PlainWriter {
             Digest payload,
             WriteSet writeSet) {
         WriteSet.Effect effect = writeSet.effects.getFirst();
-        if (effect.reason().code() == Reason.Code.THROTTLED) {
+        if (effect.reason().code() == Reason.Code.CONDITION_FAILED
+                && !admission.canRecordItem(effect.reason().detail())) {
             leader.sendReply(caller, THROTTLED);
             return;
         }
         ItemChange change = effect.change();
-        Result result = change == null
-                ? new Result.Cancelled(List.of(effect.reason()), -1)
-                : createResult(leader, write.operation(), effect, change.value());
+        Result result = writeSets.createResult(leader, write.operation(), effect);
         if ((ledgerKey != null || !writeSet.globalEntries.isEmpty())
                 && result instanceof Result.Written(byte[] oldItem, byte[] newItem, var _, var _)
                 && !admission.canRecordItem(oldItem != null ? oldItem : newItem)) {
@@ -416,18 +412,6 @@ public final class PlainWriter {
                         : result);
         leader.awaitCommit(() -> releaseWrites(leader, 1));
         context.reachFaultPoint("writer.afterWriteAppended");
-    }
-
-    private Result createResult(
-            ShardLeader leader, Operation operation, WriteSet.Effect effect, byte @Nullable [] newItem) {
-        byte[] program = operation.program();
-        byte[] oldItem = effect.oldItem();
-        List<Integer> indexUnits = writeSets.listIndexUnits(leader, operation, effect);
-        byte[] attributes = evaluator.selectReturnValues(program, oldItem, newItem);
-        int writeUnits = WritePrograms.getWriteUnits(program, oldItem, newItem);
-        return WritePrograms.returnsOldItem(program)
-                ? new Result.Written(attributes, null, writeUnits, indexUnits)
-                : new Result.Written(null, attributes, writeUnits, indexUnits);
     }
 
     /** {@code tableId} replaces that of the key, which differs between the tables of one name. */

@@ -29,6 +29,9 @@ public final class Vote extends Mark {
 
     int slotDelayMillis;
 
+    /** When its Prepare arrived; 0 for an inherited vote. */
+    long requestNanos;
+
     /** The capacity units of each change; empty if all have 1. */
     List<Integer> writeUnits = List.of();
     /** The number of its changes with a stream record. */

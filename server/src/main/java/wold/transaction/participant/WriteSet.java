@@ -1,6 +1,7 @@
 package wold.transaction.participant;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,10 @@ final class WriteSet {
             this(change, reason, oldItem, keyHash, List.of());
         }
 
+        Effect withRejection(Reason newReason) {
+            return new Effect(null, newReason, oldItem, keyHash);
+        }
+
         int getNewItemBytes() {
             return change == null ? 0 : PayloadSizes.getItemBytes(change.value());
         }
@@ -56,8 +61,20 @@ final class WriteSet {
 
     long entryDigest;
 
+    /** The changes of local index entries, which join {@link #effects} after the last operation. */
+    @Nullable
+    List<Effect> localEntries;
+
     WriteSet(int operationCount) {
         effects = new ArrayList<>(operationCount);
+    }
+
+    /** Returns a set that rejects each of {@code operationCount} operations for {@code reason}. */
+    static WriteSet createRejection(int operationCount, Reason reason) {
+        var writeSet = new WriteSet(operationCount);
+        writeSet.status = Status.REJECTED;
+        writeSet.effects.addAll(Collections.nCopies(operationCount, new Effect(null, reason, null, 0)));
+        return writeSet;
     }
 
     ItemChange getChange(int index) {

@@ -2,6 +2,7 @@ package wold.transaction.protocol;
 
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
+import wold.transaction.support.RequestMemory;
 
 /**
  * Why one item did or did not prevent a write.
@@ -16,6 +17,7 @@ public record Reason(Code code, byte @Nullable [] detail, long keyLocator) {
     public static final Reason TABLE_DELETED = new Reason(Code.TABLE_DELETED, null);
     public static final Reason THROTTLED = new Reason(Code.THROTTLED, null);
     public static final Reason STALE_ENTRIES = new Reason(Code.STALE_ENTRIES, null);
+    public static final Reason TOO_LARGE = createInvalid(RequestMemory.TRANSACTION_TOO_LARGE);
 
     public Reason(Code code, byte @Nullable [] detail) {
         this(code, detail, 0);

@@ -40,6 +40,7 @@ import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.protocol.Result;
+import wold.transaction.protocol.ShardCatalog;
 import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
 import wold.transaction.support.SweepList;
@@ -48,7 +49,7 @@ import wold.transaction.support.SweepList;
  * A serving leader for one term: its log, and the attempts, marks and fences of its tail state.
  * Nearly every message finds its shard cold in the CPU cache, so the common case reads this one object.
  */
-public final class ShardLeader extends LeaderLog {
+public final class ShardLeader extends LeaderLog implements ShardCatalog {
     public final ShardState state;
     public final ShardStore store;
     public final TokenLedger ledger;
@@ -331,7 +332,7 @@ public final class ShardLeader extends LeaderLog {
         return streamState;
     }
 
-    /** Returns the open stream of the item's table. */
+    @Override
     public Command.@Nullable SetStream findOpenStream(byte[] key) {
         return hasOpenStream ? streams.findOpenState(KeyLayout.getTableId(key)) : null;
     }
@@ -366,7 +367,7 @@ public final class ShardLeader extends LeaderLog {
         }
     }
 
-    /** Returns false if the global index is dropped, and not only hidden. */
+    @Override
     public boolean hasEntries(int indexId) {
         return !precedesRecovery(indexId) && !tables.isDropped(indexId);
     }
