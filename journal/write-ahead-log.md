@@ -55,13 +55,34 @@ writes were refused and resumed each time, and all 429,800 rows were present aft
 | Tell by the pattern of bad sectors | Needs atomic sectors, and a zeroed sector still looks torn |
 | Count every partial frame as lost entries | A power loss of all sites would need an operator |
 | Ask the other replicas | Built in 4bd2f2ac, and reverted. A partial frame without a marker stored `UNCERTAIN_END` in each replica, which `--trust-disk` did not overrule |
-| **Two syncs** | Chosen |
+| Two syncs | Chosen for 0.4.0 and 0.5.0 |
 
 In 4bd2f2ac a frame ended with a copy of its header, so that a partial frame showed if either end survived. It [lost a commit in two ways](checks-of-0.4.0.md#what-one-sync-can-lose):
 both copies shared one block at low load, and an uncertain replica beside an empty disk counted as complete.
 
-One sync cannot fix both. The blocks of one sync persist in any order, so evidence in another block proves only that a write began. A replica that counts such
+Evidence that a write *began* cannot fix both. The blocks of one sync persist in any order, so evidence in another block proves only that a write began. A replica that counts such
 a frame as lost stops its shard after an ordinary power loss of all sites with one failed disk, and one that does not can lose a commit. Evidence that is written after the frame's sync is exact.
+
+### Sector stamps
+
+A leader of 0.5.0 wrote up to 860 frames a second, each with two writes and two flushes in sequence on the commit path. The argument above misses one kind of
+evidence: proof that a write did *not* end. Every sector of a segment now ends with a tag and a hash of that tag and its offset, in new, recycled and written
+parts alike. A power loss leaves a sector old or new. Damage gives zeros, other bytes or a sector of another offset, and none of those is a valid old stamp. So
+**a start drops an unreadable frame only if one of its sectors has a valid stamp with another tag,** and every other case counts as lost entries.
+
+| option | result |
+| --- | --- |
+| Fill each segment with a known pattern before every use | Also works for tears inside a sector, but doubles the log's writes |
+| Write each frame twice, with one sync | Repairs damage too, but doubles the bytes, and one zeroed range removes both copies silently |
+| **Stamps** | 1.6% more bytes, and one pass over the frame |
+
+- The cost is an assumption: 512-byte sectors are atomic, as the log of XFS also assumes. If they are not, a torn frame can count as lost. That is safe, but a power loss
+  that does it at two sites needs an operator. The simulator tore the log at any byte, and now tears it at sectors. Other files still tear at any byte.
+- A sector that returns to its exact old content after the sync looks unwritten. That is a disk that lies about a sync, which two syncs noticed unless it lost both writes.
+- A frame that starts a segment, extends a file or overwrites frames without stamps has no old stamps where a start would look. It keeps the second sync, and so does the first
+  frame of a process, which may overwrite a torn frame with the same tag.
+- `LastFrameTest` tears or damages the last frame after random histories. In 3 of 300 seeds it found a wrong report of lost entries in the first version, which trusted
+  the stamped size in the header of a torn first frame.
 
 ## Direct writes, again
 

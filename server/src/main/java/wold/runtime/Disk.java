@@ -28,6 +28,11 @@ public interface Disk extends AutoCloseable {
         return Long.MAX_VALUE;
     }
 
+    /** Returns the size of the aligned ranges that a power loss leaves either old or new. */
+    default int getSectorBytes() {
+        return 512;
+    }
+
     /** Passes the rows of the RocksDB store of data format 1 to {@code consumer}, in key order. */
     default void readFormat1Store(Consumer<Row> consumer) {}
 

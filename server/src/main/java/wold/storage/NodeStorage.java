@@ -148,6 +148,11 @@ public final class NodeStorage implements AutoCloseable {
         loops.get(loopIndex).flushPriorityBatch();
     }
 
+    /** Starts to write the formats of cluster version 6, which an earlier release cannot read. Any thread may call it. */
+    public void activateVersion6() {
+        disk.log().enableStamps();
+    }
+
     public LoopStorage getLoopStorage(int loopIndex) {
         return loops.get(loopIndex);
     }

@@ -13,6 +13,8 @@ import wold.runtime.StorageException;
 
 /** A real disk whose writes and syncs fail on demand. */
 final class FaultyDisk implements Disk {
+    static final int SECTOR_BYTES = 64;
+
     private final Disk delegate;
     boolean areFilesFull;
     boolean isEngineFull;
@@ -20,6 +22,7 @@ final class FaultyDisk implements Disk {
     StorageException.Kind syncFailureKind = StorageException.Kind.FULL;
     long sequentialRowReadCount;
     long readCount;
+    long syncCount;
     long maxOpenFileCount = Long.MAX_VALUE;
 
     /** Runs inside each read. */
@@ -54,6 +57,11 @@ final class FaultyDisk implements Disk {
     @Override
     public List<String> listFiles() {
         return delegate.listFiles();
+    }
+
+    @Override
+    public int getSectorBytes() {
+        return SECTOR_BYTES;
     }
 
     @Override
@@ -114,6 +122,7 @@ final class FaultyDisk implements Disk {
             public void sync() {
                 failIf(isSyncFailing, syncFailureKind);
                 file.sync();
+                syncCount++;
                 unsyncedNames.remove(name);
             }
 

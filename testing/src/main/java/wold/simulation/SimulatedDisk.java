@@ -16,6 +16,8 @@ public final class SimulatedDisk implements Disk {
     /** The reserve of a simulated node. */
     public static final long RESERVE_BYTES = 1 << 20;
 
+    static final int SECTOR_BYTES = 64;
+
     /** How much space is left. */
     public enum Space {
         AMPLE,
@@ -61,7 +63,14 @@ public final class SimulatedDisk implements Disk {
             reachOperation("disk.create");
             checkFreeSpace();
         }
-        return new OpenFile(files.computeIfAbsent(name, _ -> new SimulatedFile()));
+        // Only the log relies on atomic sectors, so any other file tears at any byte.
+        return new OpenFile(
+                files.computeIfAbsent(name, _ -> new SimulatedFile(name.startsWith("log-") ? SECTOR_BYTES : 1)));
+    }
+
+    @Override
+    public int getSectorBytes() {
+        return SECTOR_BYTES;
     }
 
     @Override

@@ -5,15 +5,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.agrona.BitUtil;
 
 /** A file's bytes as the page cache has them, with what is needed to undo the writes since the last sync. */
 final class SimulatedFile {
     private record Overwrite(int offset, byte[] previousBytes) {}
 
     private final List<Overwrite> unsyncedWrites = new ArrayList<>();
+    private final int atomicBytes;
     private byte[] bytes = new byte[0];
     private int size;
     private int syncedSize;
+
+    /** A write tears only at multiples of {@code atomicBytes} from its start. */
+    SimulatedFile(int atomicBytes) {
+        this.atomicBytes = atomicBytes;
+    }
 
     int getSize() {
         return size;
@@ -46,7 +53,9 @@ final class SimulatedFile {
         for (Overwrite write : unsyncedWrites.reversed()) {
             byte[] previous = write.previousBytes();
             for (int start = 0; start < previous.length; ) {
-                int length = 1 + random.nextInt(previous.length - start);
+                int length = Math.min(
+                        previous.length - start,
+                        BitUtil.align(1 + random.nextInt(previous.length - start), atomicBytes));
                 if (random.nextDouble() < lossProbability) {
                     System.arraycopy(previous, start, bytes, write.offset() + start, length);
                 }
@@ -75,7 +84,7 @@ final class SimulatedFile {
     }
 
     SimulatedFile createCopy() {
-        var copy = new SimulatedFile();
+        var copy = new SimulatedFile(atomicBytes);
         copy.bytes = bytes.clone();
         copy.size = size;
         copy.syncedSize = syncedSize;

@@ -203,7 +203,7 @@ public record SimulationSettings(
                 scheduler.drawLogUniform(2 << 10, 128 << 10),
                 scheduler.drawLogUniform(200 * MILLISECOND, 20 * SECOND),
                 (int) scheduler.drawLogUniform(2 << 10, 64 << 10),
-                8 << scheduler.random.nextInt(5),
+                Math.max(SimulatedDisk.SECTOR_BYTES, 8 << scheduler.random.nextInt(5)),
                 SimulatedDisk.RESERVE_BYTES,
                 false);
     }

@@ -89,7 +89,7 @@ public record RecoveredDisk(
         LogSegments segments = new LogSegments(context);
         try {
             segments.createSpare();
-            FrameWriter.Tail tail = new FrameWriter.Tail(segments.listSpares().getFirst(), 0, 0);
+            FrameWriter.Tail tail = new FrameWriter.Tail(segments.listSpares().getFirst(), 0, 0, false);
             new FrameWriter(context, segments, tail, lineage, diskIdentity).writeFrame(List.of(), 0);
         } finally {
             segments.close();
@@ -108,7 +108,11 @@ public record RecoveredDisk(
             }
             Checkpoint checkpoint = metadata.checkpoint();
             long installCount = metadata.installCount();
-            RecoveredLog recoveredLog = RecoveredLog.recover(segments, lineage, checkpoint.replaySequence());
+            RecoveredLog recoveredLog = RecoveredLog.recover(
+                    segments,
+                    lineage,
+                    checkpoint.replaySequence(),
+                    context.settings().logBlockBytes());
             FrameHeader last = recoveredLog.lastHeader();
             if (last.sequence() < checkpoint.requiredSequence() || installCount < last.installCount()) {
                 throw StorageException.createDamage(
@@ -121,16 +125,14 @@ public record RecoveredDisk(
             context.keyring().applySettings(context.clock().getWallMillis());
             Map<Integer, Integer> liveStoreVersions = metadata.liveStoreVersions();
 
-            boolean isRolledBack = lacksSyncedFrames(context, last);
+            boolean isRolledBack = lacksSyncedFrames(context, recoveredLog);
             boolean isCurrent = !isRolledBack && isCurrent(context, last);
             long diskIdentity = isCurrent ? last.diskIdentity() : createIdentity(lineage, random);
             DiskTrust trust = isRolledBack ? DiskTrust.ROLLED_BACK : DiskTrust.BY_IDENTITY;
             if (isCurrent && !isFormatted && context.settings().trustDisk()) {
                 trust = DiskTrust.TRUSTED;
             }
-            FrameWriter.Tail tail = new FrameWriter.Tail(
-                    recoveredLog.chain().getLast().file(), recoveredLog.endOffset(), last.sequence());
-            FrameWriter frameWriter = new FrameWriter(context, segments, tail, lineage, diskIdentity);
+            FrameWriter frameWriter = new FrameWriter(context, segments, recoveredLog.getTail(), lineage, diskIdentity);
             if (isRolledBack) {
                 frameWriter.recordRollback();
             }
@@ -158,7 +160,15 @@ public record RecoveredDisk(
         }
     }
 
-    private static boolean lacksSyncedFrames(StorageContext context, FrameHeader last) {
+    private static boolean lacksSyncedFrames(StorageContext context, RecoveredLog log) {
+        FrameHeader last = log.lastHeader();
+        if (log.mayLackSyncedFrame()) {
+            LOGGER.warn(
+                    "Replacing diskIdentity={} at sequence={}, because the next frame is damaged and may have been synced",
+                    last.diskIdentity(),
+                    last.sequence());
+            return true;
+        }
         Marker marker = context.environment().marker();
         // A marker with another identity may stem from a run on another directory, after which this disk is complete.
         long syncedSequence = Math.max(

@@ -66,6 +66,11 @@ public final class StallDetectingDisk implements Disk {
     }
 
     @Override
+    public int getSectorBytes() {
+        return delegate.getSectorBytes();
+    }
+
+    @Override
     public long getMaxOpenFileCount() {
         return delegate.getMaxOpenFileCount();
     }

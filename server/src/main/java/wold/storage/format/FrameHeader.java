@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param installCount how many snapshot installs the store had synced
  * @param frameBytes header, body and padding
  * @param bodyBytes the stored size of the body
- * @param isSealed whether the body consists of the records of {@code FrameBody}; false before data format 4
- * @param bodyChecksum 0 if the body is sealed
+ * @param bodyChecksum 0 unless the format is {@link Format#UNSEALED}
+ * @param stampedBytes how far every sector of the frame's segment has a stamp; 0 unless the format is {@link Format#STAMPED}
  */
 public record FrameHeader(
         long lineage,
@@ -25,21 +25,31 @@ public record FrameHeader(
         int frameBytes,
         int bodyBytes,
         int bodyChecksum,
-        boolean isSealed) {
+        int stampedBytes,
+        Format format) {
+    /** The stored version is the ordinal plus one. */
+    public enum Format {
+        /** Before data format 4. */
+        UNSEALED,
+        /** The body consists of the records of {@code FrameBody}. */
+        SEALED,
+        /** Like {@link #SEALED}, with {@code SectorStamps}. Needs cluster version 6. */
+        STAMPED
+    }
+
     public static final int BYTES = 56;
-    private static final long VERSION = 2;
-    private static final long UNSEALED_VERSION = 1;
+    private static final Format[] FORMATS = Format.values();
     private static final int CHECKSUM_OFFSET = BYTES - Integer.BYTES;
 
     /** Writes this header at index 0 of {@code target}, leaving its position alone. */
     public void write(ByteBuffer target) {
         ByteBuffer header = target.slice(0, BYTES);
         header.putLong(lineage)
-                .putLong(isSealed ? VERSION : UNSEALED_VERSION)
+                .putLong(format.ordinal() + 1L)
                 .putLong(sequence)
                 .putLong(diskIdentity)
                 .putLong(installCount);
-        header.putInt(frameBytes).putInt(bodyBytes).putInt(bodyChecksum);
+        header.putInt(frameBytes).putInt(bodyBytes).putInt(format == Format.STAMPED ? stampedBytes : bodyChecksum);
         header.putInt(computeChecksum(target, 0, CHECKSUM_OFFSET));
     }
 
@@ -51,9 +61,10 @@ public record FrameHeader(
         }
         ByteBuffer header = source.slice(index, BYTES).position(Long.BYTES);
         long version = header.getLong();
-        if (version != UNSEALED_VERSION) {
-            Envelope.checkVersion("log", version, VERSION);
+        if (version < 1 || version > FORMATS.length) {
+            Envelope.checkVersion("log", version, FORMATS.length);
         }
+        Format format = FORMATS[(int) version - 1];
         return new FrameHeader(
                 lineage,
                 header.getLong(),
@@ -61,8 +72,9 @@ public record FrameHeader(
                 header.getLong(),
                 header.getInt(),
                 header.getInt(),
-                header.getInt(),
-                version == VERSION);
+                format == Format.STAMPED ? 0 : header.getInt(),
+                format == Format.STAMPED ? header.getInt() : 0,
+                format);
     }
 
     public static int computeChecksum(ByteBuffer source, int index, int length) {

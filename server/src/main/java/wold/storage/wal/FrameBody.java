@@ -46,20 +46,26 @@ final class FrameBody {
         appendRecord(payloadBytes, context, target);
     }
 
-    /** Moves the plaintext to the start of {@code body}, and returns its length or {@link #DAMAGED}. */
-    static int openBody(RecordCipher cipher, FrameHeader header, byte[] body) {
-        if (!header.isSealed()) {
-            int checksum = FrameHeader.computeChecksum(ByteBuffer.wrap(body), 0, header.bodyBytes());
+    /** Moves the plaintext to the start of {@code frame}, over its header, and returns its length or {@link #DAMAGED}. */
+    static int openBody(RecordCipher cipher, FrameHeader header, byte[] frame) {
+        if (header.format() == FrameHeader.Format.UNSEALED) {
+            System.arraycopy(frame, FrameHeader.BYTES, frame, 0, header.bodyBytes());
+            int checksum = FrameHeader.computeChecksum(ByteBuffer.wrap(frame), 0, header.bodyBytes());
             return cipher.acceptsUnsealedFiles() && checksum == header.bodyChecksum() ? header.bodyBytes() : DAMAGED;
         }
         long context = getFirstContext(header.sequence());
         int plaintextBytes = 0;
         for (int offset = 0; offset <= header.bodyBytes(); offset += RECORD_BYTES) {
             int recordBytes = Math.min(RECORD_BYTES, header.bodyBytes() - offset);
-            if (!cipher.openRecord(body, offset, recordBytes, context++)) {
+            if (!cipher.openRecord(frame, FrameHeader.BYTES + offset, recordBytes, context++)) {
                 return DAMAGED;
             }
-            System.arraycopy(body, offset + HEADER_BYTES, body, plaintextBytes, recordBytes - OVERHEAD_BYTES);
+            System.arraycopy(
+                    frame,
+                    FrameHeader.BYTES + offset + HEADER_BYTES,
+                    frame,
+                    plaintextBytes,
+                    recordBytes - OVERHEAD_BYTES);
             plaintextBytes += recordBytes - OVERHEAD_BYTES;
         }
         return plaintextBytes;

@@ -17,25 +17,27 @@ import wold.storage.environment.StorageContext;
 import wold.storage.environment.StorageSettings;
 
 /**
- * The log's files: a chain of live segments, and spares that are zero-filled or hold obsolete frames. A file's first
+ * The log's files: a chain of live segments, and spares that are newly filled or hold obsolete frames. A file's first
  * frame gives its position in the chain, so recycling needs no rename. A segment is outdated if it may hold frames under
  * an earlier key. Any thread may call it.
  */
 public final class LogSegments {
     private static final String PREFIX = "log-";
-    private static final int ZERO_FILL_BYTES = 1 << 20;
+    private static final int FILL_BYTES = 1 << 20;
     private static final int SIZE_DOUBLING_COUNT = 6;
 
     final RecordCipher cipher;
     final SyncedSequenceFile syncedSequenceFile;
+    final SectorStamps stamps;
 
     private final Disk disk;
     private final StorageSettings settings;
-    private final ByteBuffer zeros;
+    private final ByteBuffer emptySectors;
     private final List<Link> chain = new ArrayList<>();
     private final List<Disk.File> spares = new ArrayList<>();
     private final Map<Disk.File, String> nameByFile = new HashMap<>();
     private final Map<Disk.File, Integer> keyVersionByFile = new HashMap<>();
+    private final Map<Disk.File, Integer> stampedBytesByFile = new HashMap<>();
     private int nextFileNumber;
 
     /** A live segment. */
@@ -48,9 +50,10 @@ public final class LogSegments {
                 new SyncedSequenceFile(disk, context.settings().logBlockBytes());
         this.settings = context.settings();
         this.cipher = context.getCipher();
-        this.zeros = context.environment()
+        this.stamps = new SectorStamps(disk.getSectorBytes());
+        this.emptySectors = context.environment()
                 .allocator()
-                .apply(Math.min(settings.maxSegmentBytes(), ZERO_FILL_BYTES))
+                .apply(Math.min(settings.maxSegmentBytes(), FILL_BYTES))
                 .asByteBuffer();
         for (String name : disk.listFiles()) {
             if (name.matches(PREFIX + "[0-9]{6,9}")) {
@@ -85,6 +88,15 @@ public final class LogSegments {
         return file;
     }
 
+    /** Returns a size up to which every sector of {@code file} is known to have a durable stamp. */
+    synchronized int getStampedBytes(Disk.File file) {
+        return stampedBytesByFile.getOrDefault(file, 0);
+    }
+
+    synchronized void setStampedBytes(Disk.File file, int stampedBytes) {
+        stampedBytesByFile.put(file, stampedBytes);
+    }
+
     /** Turns the segments that end before frame {@code sequence} into spares. */
     public synchronized void recycleBefore(long sequence) {
         while (chain.size() > 1 && chain.get(1).firstSequence() <= sequence) {
@@ -92,16 +104,17 @@ public final class LogSegments {
         }
     }
 
-    /** Zero-fills a new spare, so that a sync into it changes no file metadata. Blocks; one caller at a time. */
+    /** Fills a new spare, so that a sync into it changes no file metadata. Blocks; one caller at a time. */
     public void createSpare() {
-        long size = settings.maxSegmentBytes() >> Math.max(0, SIZE_DOUBLING_COUNT - nextFileNumber);
+        int size = settings.maxSegmentBytes() >> Math.max(0, SIZE_DOUBLING_COUNT - nextFileNumber);
         String name = String.format(Locale.ROOT, "%s%06d", PREFIX, nextFileNumber);
         Disk.File file = disk.openFile(name);
         boolean isFilled = false;
         try {
-
-            for (long offset = 0; offset < size; offset += zeros.capacity()) {
-                file.writeUncached(zeros.clear().limit((int) Math.min(zeros.capacity(), size - offset)), offset);
+            for (long offset = 0; offset < size; offset += emptySectors.capacity()) {
+                emptySectors.clear().limit((int) Math.min(emptySectors.capacity(), size - offset));
+                stamps.writeStamps(emptySectors, offset, SectorStamps.NO_FRAME_TAG);
+                file.writeUncached(emptySectors, offset);
                 // Small steps, so that a log sync never queues behind a whole segment.
                 file.sync();
             }
@@ -112,6 +125,7 @@ public final class LogSegments {
             }
         }
         nextFileNumber++;
+        setStampedBytes(file, size);
         addSpare(file, name, cipher.getKeyVersion());
     }
 
@@ -161,6 +175,7 @@ public final class LogSegments {
             }
             spares.remove(file);
             keyVersionByFile.remove(file);
+            stampedBytesByFile.remove(file);
             name = Objects.requireNonNull(nameByFile.remove(file));
         }
         file.close();

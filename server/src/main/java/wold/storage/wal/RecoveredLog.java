@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
-import wold.crypto.RecordCipher;
 import wold.runtime.Disk;
 import wold.runtime.StorageException;
 import wold.storage.format.FrameHeader;
@@ -16,18 +15,21 @@ import wold.storage.wal.LogSegments.Link;
 /**
  * The frames found at startup, from {@code firstSequence} to {@code lastHeader}. The next frame belongs at
  * {@code endOffset} of the last link.
+ *
+ * @param mayLackSyncedFrame whether a frame with one sync can have followed, and no sector proves that it did not
  */
 public record RecoveredLog(
-        RecordCipher cipher,
+        LogSegments segments,
         List<Link> chain,
         long firstSequence,
         FrameHeader lastHeader,
         long endOffset,
-        long totalBytes) {
+        long totalBytes,
+        boolean mayLackSyncedFrame) {
     private static final int SCAN_BYTES = 1 << 20;
 
     /** Verifies the log from frame {@code firstSequence} on. Only its last frame may be torn; otherwise it throws. */
-    public static RecoveredLog recover(LogSegments segments, long lineage, long firstSequence) {
+    public static RecoveredLog recover(LogSegments segments, long lineage, long firstSequence, int blockBytes) {
         List<Link> chain = new ArrayList<>();
         List<Disk.File> headerlessFiles = new ArrayList<>();
         for (Disk.File file : segments.listSpares()) {
@@ -36,6 +38,7 @@ public record RecoveredLog(
                 headerlessFiles.add(file);
             } else {
                 chain.add(new Link(file, header.sequence()));
+                segments.setStampedBytes(file, header.stampedBytes());
             }
         }
         chain.sort(Comparator.comparingLong(Link::firstSequence));
@@ -47,7 +50,7 @@ public record RecoveredLog(
                     "the log lacks frame sequence=" + firstSequence + ", where the store's checkpoint starts");
         }
 
-        FrameReader reader = new FrameReader(segments.cipher, chain, lineage);
+        FrameReader reader = new FrameReader(segments, chain, lineage);
         FrameHeader lastHeader = null;
         long totalBytes = 0;
         for (FrameHeader header = reader.readFrame(); header != null; header = reader.readFrame()) {
@@ -66,12 +69,29 @@ public record RecoveredLog(
         // After a process crash the last frame can be readable without being durable.
         lastFile.sync();
         chain.forEach(segments::appendLink);
-        return new RecoveredLog(segments.cipher, chain, firstSequence, lastHeader, reader.offset, totalBytes);
+        // The header of a torn first frame counts stamps that may not exist.
+        int stampedBytes = reader.offset == 0 ? 0 : lastHeader.stampedBytes();
+        segments.setStampedBytes(lastFile, stampedBytes);
+        FrameHeader next = readHeader(lastFile, reader.offset, lineage);
+        // Without its header, a frame is only known to cover one block.
+        int nextFrameBytes = next != null && next.sequence() == unreadSequence ? next.frameBytes() : blockBytes;
+        boolean mayLackSyncedFrame = reader.offset + nextFrameBytes <= stampedBytes
+                && !segments.stamps.hasUnwrittenSector(lastFile, reader.offset, nextFrameBytes, unreadSequence);
+        return new RecoveredLog(
+                segments, chain, firstSequence, lastHeader, reader.offset, totalBytes, mayLackSyncedFrame);
+    }
+
+    public FrameWriter.Tail getTail() {
+        return new FrameWriter.Tail(
+                chain.getLast().file(),
+                endOffset,
+                lastHeader.sequence(),
+                lastHeader.format() == FrameHeader.Format.STAMPED);
     }
 
     /** Passes the body of each frame to {@code consumer}. Several loops may do so at once. */
     public void replayFrames(Consumer<ByteReader> consumer) {
-        FrameReader reader = new FrameReader(cipher, chain, lastHeader.lineage());
+        FrameReader reader = new FrameReader(segments, chain, lastHeader.lineage());
         while (reader.nextSequence <= lastHeader.sequence()) {
             FrameHeader header = reader.readFrame();
             if (header == null) {
@@ -110,7 +130,7 @@ public record RecoveredLog(
     }
 
     private static final class FrameReader {
-        private final RecordCipher cipher;
+        private final LogSegments segments;
         private final List<Link> chain;
         private final long lineage;
         private byte[] body = new byte[0];
@@ -119,8 +139,8 @@ public record RecoveredLog(
         private long offset;
         private long nextSequence;
 
-        FrameReader(RecordCipher cipher, List<Link> chain, long lineage) {
-            this.cipher = cipher;
+        FrameReader(LogSegments segments, List<Link> chain, long lineage) {
+            this.segments = segments;
             this.chain = chain;
             this.lineage = lineage;
             this.nextSequence = chain.getFirst().firstSequence();
@@ -138,12 +158,14 @@ public record RecoveredLog(
             if (header == null || header.sequence() != nextSequence || offset + header.frameBytes() > file.getSize()) {
                 return null;
             }
-            if (body.length < header.bodyBytes()) {
-                body = new byte[Math.max(header.bodyBytes(), body.length * 2)];
+            if (body.length < header.frameBytes()) {
+                body = new byte[Math.max(header.frameBytes(), body.length * 2)];
             }
-            ByteBuffer buffer = ByteBuffer.wrap(body, 0, header.bodyBytes());
-            file.read(buffer, offset + FrameHeader.BYTES);
-            plaintextBytes = FrameBody.openBody(cipher, header, body);
+            file.read(ByteBuffer.wrap(body, 0, header.frameBytes()), offset);
+            if (header.format() == FrameHeader.Format.STAMPED) {
+                segments.stamps.gatherContent(body, header.frameBytes());
+            }
+            plaintextBytes = FrameBody.openBody(segments.cipher, header, body);
             if (plaintextBytes == FrameBody.DAMAGED) {
                 return null;
             }

@@ -8,8 +8,8 @@ import wold.runtime.StorageException;
 import wold.storage.format.Envelope;
 
 /**
- * The sequence of the last synced frame, which tells a damaged last frame from a torn one. Unlike the marker, it survives a
- * reboot. It is synced after its frame and before the acknowledgement.
+ * The sequence of the last synced frame for which {@link SectorStamps} cannot tell damage from a torn write. Unlike the marker,
+ * it survives a reboot. It is synced after its frame and before the acknowledgement.
  */
 public final class SyncedSequenceFile {
     public static final String NAME = "synced-sequence";

@@ -47,6 +47,11 @@ public final class WriteAheadLog {
         return frameWriter.getDiskIdentity();
     }
 
+    /** Makes one sync enough for most frames. Needs cluster version 6. */
+    public void enableStamps() {
+        frameWriter.enableStamps();
+    }
+
     public synchronized Progress getProgress() {
         return progress;
     }
