@@ -42,6 +42,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [encryption-at-rest](encryption-at-rest.md): Authenticated encryption of each stored record, with keys that rotate.
 - [flat-commit-path](flat-commit-path.md): Rings addressed by log index gained nothing, and the aim of 14 µs was missed.
 - [leader-saturation](leader-saturation.md): Refusals without a fault come from the leader's saturated loops; eight loops, the collector, and where the CPU time goes.
+- [tracing](tracing.md): Every node records its share of every transaction, and slow records live longest.
 - [access-log](access-log.md): Loops format lines in batches, and drop them instead of waiting.
 - [development-cluster](development-cluster.md): Three nodes in one JVM.
 - [undelete](undelete.md): A deleted table is hidden, and its retention is counted down instead of compared with a clock.

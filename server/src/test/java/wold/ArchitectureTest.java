@@ -25,7 +25,7 @@ class ArchitectureTest {
             List.of("metadata"),
             List.of("transaction"),
             List.of("ledger"),
-            List.of("expression", "load", "routing", "raft", "storage", "transport"),
+            List.of("expression", "load", "routing", "raft", "storage", "trace", "transport"),
             List.of("item"),
             List.of("runtime"),
             List.of("crypto", "time"),
@@ -37,7 +37,7 @@ class ArchitectureTest {
     /** The classes that the simulator runs: these packages, and these classes of {@code wold.node}. */
     private static final String SANS_IO_NAMES =
             "wold\\.(placement|catalog|metadata|transaction|ledger|expression|load|routing|raft|storage"
-                    + "|transport|item|runtime|crypto|time|codec)\\..*|wold\\.node\\.Node(Loop|Identity|Settings|Environment|Status)?(\\$.*)?";
+                    + "|trace|transport|item|runtime|crypto|time|codec)\\..*|wold\\.node\\.Node(Loop|Identity|Settings|Environment|Status)?(\\$.*)?";
 
     /** The production implementations of the interfaces in {@code wold.runtime}. */
     private static final String ADAPTER_NAMES =

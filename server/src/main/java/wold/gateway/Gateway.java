@@ -47,7 +47,7 @@ public final class Gateway {
         admission = new GatewayAdmission(policy, settings);
         measurer = new ResponseMeasurer(context.clock(), policy);
         dispatcher = new RequestDispatcher(
-                context, catalog, api, scope.region(), policy, admission, measurer, extensions.pages(), accessLog);
+                context, catalog, api, scope.region(), policy, admission, measurer, extensions, accessLog);
         server = new HttpServer(
                 context.clock(),
                 arrivals,

@@ -1,5 +1,6 @@
 package wold.gateway;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,9 +24,10 @@ public record GatewayExtensions(
         Map<String, Function<Requester, AdminOperation>> adminOperations,
         Map<String, Function<Requester, AdminOperation>> recoveryOperations,
         Map<String, Function<AccessKey, AdminOperation>> readOperations,
-        Map<String, Function<AccessKey, AdminOperation>> snapshotOperations) {
+        Map<String, Function<AccessKey, AdminOperation>> snapshotOperations,
+        LatencyListener latencies) {
     public static final GatewayExtensions NONE =
-            new GatewayExtensions(Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+            new GatewayExtensions(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), (_, _, _) -> {});
 
     public void addOperations(Api api) {
         adminOperations.forEach(
@@ -35,6 +37,11 @@ public record GatewayExtensions(
         readOperations.forEach((name, factory) -> api.addStatusOperation(name, key -> factory.apply(key)::execute));
         snapshotOperations.forEach(
                 (name, factory) -> api.addSnapshotOperation(name, key -> factory.apply(key)::execute));
+    }
+
+    /** Receives the latency of each request for items or streams. */
+    public interface LatencyListener {
+        void recordRequest(String operation, List<String> tableNames, long latencyMicros);
     }
 
     /** Answers a GET request. */

@@ -117,6 +117,15 @@ public final class KeySchema implements KeySpace {
 
     /** Returns the map of key attributes that {@code key} of this table was encoded from. */
     public byte[] decodeKey(byte[] key) {
+        return decodeKey(key, sortKey);
+    }
+
+    /** Like {@link #decodeKey}, without the sort key. So {@code key} can also be a bound within a partition. */
+    public byte[] decodePartitionKey(byte[] key) {
+        return decodeKey(key, null);
+    }
+
+    private byte[] decodeKey(byte[] key, @Nullable Attribute decodedSortKey) {
         ByteReader reader = new ByteReader(key);
         reader.skip(KeyLayout.PREFIX_BYTES);
         int partitionLength = reader.readVarint();
@@ -124,10 +133,11 @@ public final class KeySchema implements KeySpace {
                 .beginContainer(ValueType.M)
                 .writeValue(partitionKey.name())
                 .writeScalar(partitionKey.type(), key, reader.skip(partitionLength), partitionLength);
-        if (sortKey == null) {
+        if (decodedSortKey == null) {
             return writer.endSortedContainer().toByteArray();
         }
-        writer.writeValue(sortKey.name()).writeScalar(sortKey.type(), key, reader.getPosition(), reader.getRemaining());
+        writer.writeValue(decodedSortKey.name())
+                .writeScalar(decodedSortKey.type(), key, reader.getPosition(), reader.getRemaining());
         return writer.endContainer().toByteArray();
     }
 

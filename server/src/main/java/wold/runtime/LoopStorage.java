@@ -38,6 +38,10 @@ public interface LoopStorage {
     /** Hands the open batch, if it has records, to the group commit. The loop calls it once per iteration. */
     void flush();
 
+    default SyncHistory getSyncHistory() {
+        return new SyncHistory();
+    }
+
     /** Returns the store of {@code shard}, which is empty if it was never written. */
     ShardStore getStore(int shard);
 

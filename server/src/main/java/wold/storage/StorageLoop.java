@@ -19,6 +19,7 @@ import wold.runtime.PriorityTask;
 import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
+import wold.runtime.SyncHistory;
 import wold.storage.buffer.WriteBuffer;
 import wold.storage.checkpoint.Checkpointer;
 import wold.storage.checkpoint.InstallCommitter;
@@ -44,6 +45,7 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     private final Int2ObjectHashMap<CachedShardStore> stores = new Int2ObjectHashMap<>();
     private final List<Runnable> priorityActions = new ArrayList<>();
     private final ArrayDeque<ByteWriter> pooledBatches = new ArrayDeque<>();
+    private final SyncHistory syncHistory = new SyncHistory();
     private ByteWriter openBatch = new ByteWriter(INITIAL_BATCH_BYTES);
     private long openBatchNumber = 1;
     private int recordOffset;
@@ -147,9 +149,12 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
 
     private void submitBatch(ByteWriter batch) {
         long batchNumber = openBatchNumber++;
+        long submitNanos = loop.clock().getNanos();
         unsyncedBytes += batch.getLength();
         if (priorityActions.isEmpty()) {
-            disk.log().appendBatch(batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber)));
+            disk.log()
+                    .appendBatch(
+                            batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber, submitNanos)));
             return;
         }
         List<Runnable> actions = List.copyOf(priorityActions);
@@ -158,7 +163,7 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
                 .appendBatch(
                         batch,
                         _ -> loop.executor().execute(new PriorityTask(() -> {
-                            onBatchSynced(batch, batchNumber);
+                            onBatchSynced(batch, batchNumber, submitNanos);
                             actions.forEach(Runnable::run);
                         })));
         disk.log().endPause();
@@ -174,7 +179,8 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
         priorityActions.add(onSynced);
     }
 
-    private void onBatchSynced(ByteWriter batch, long batchNumber) {
+    private void onBatchSynced(ByteWriter batch, long batchNumber, long submitNanos) {
+        syncHistory.recordSync(submitNanos, loop.clock().getNanos());
         unsyncedBytes -= batch.getLength();
         // The size limit falls as the pool fills, which keeps the whole pool below 12 MB.
         if (pooledBatches.size() < MAX_POOLED_BATCH_COUNT
@@ -182,6 +188,11 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
             pooledBatches.push(batch.truncate(0));
         }
         Objects.requireNonNull(listener).onSynced(batchNumber);
+    }
+
+    @Override
+    public SyncHistory getSyncHistory() {
+        return syncHistory;
     }
 
     @Override

@@ -14,6 +14,8 @@ import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
 import wold.time.ClusterClock;
 import wold.time.TimerWheel;
+import wold.trace.BusyKeys;
+import wold.trace.SpanRecorder;
 import wold.transaction.backup.SnapshotHost;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.contention.ConflictModes;
@@ -86,6 +88,8 @@ final class LoopAssembly {
     final Supplier<TransactionSettings> settings;
     final NodeHooks hooks;
     final LongSupplier clusterTime;
+    final SpanRecorder spans;
+    final BusyKeys busyKeys = new BusyKeys();
     final RequestRouter requests;
     final SnapshotHost snapshots;
     final StreamHost streams;
@@ -142,7 +146,9 @@ final class LoopAssembly {
         watches = new CommitWatches(sender);
         watermarkSender = new WatermarkSender(context, router, timers, watermarks, sender, hooks);
 
-        requests = new RequestRouter(context, router, timers, policy, watermarks, sender, settings, hooks, clusterTime);
+        spans = new SpanRecorder(context.clock());
+        requests = new RequestRouter(
+                context, router, timers, policy, watermarks, sender, settings, hooks, clusterTime, spans);
         snapshots = new SnapshotHost(
                 context, router, timers, loadControl, admission, memory, settings, hooks, outbox, findReplica);
         streams = new StreamHost(
@@ -160,7 +166,7 @@ final class LoopAssembly {
         var hotItems = new HotItemPolicy(context, markClock, contention, deferrals, memory, conflictModes, items);
         var outcomeQueries =
                 new OutcomeQueries(context, router, timers, markClock, admission, watermarks, memory, sender, items);
-        var reporter = new VoteReporter(context, timers, sender);
+        var reporter = new VoteReporter(context, timers, sender, spans, storage.getSyncHistory());
         var resolver = new VoteResolver(context, contention, sender, items);
         var voter = new Voter(
                 context,
@@ -181,7 +187,7 @@ final class LoopAssembly {
                 context, markClock, admission, memory, sender, items, resolver, voter, voteSweeper, outcomeQueries);
 
         var attempts = new AttemptTable(context.random().nextLong());
-        var prepares = new PrepareSender(context, timers, contention, sender);
+        var prepares = new PrepareSender(context, timers, markClock, contention, sender);
         var finisher =
                 new AttemptFinisher(context, timers, watermarks, watermarkSender, sender, resends, settings, attempts);
         var decider = new AttemptDecider(
@@ -197,7 +203,8 @@ final class LoopAssembly {
                 outcomes,
                 prepares,
                 finisher,
-                indexChanges);
+                indexChanges,
+                spans);
         var coordinator = new Coordinator(
                 context, router, timers, admission, memory, sender, resends, settings, hooks, attempts, prepares,
                 finisher, decider);
@@ -246,6 +253,8 @@ final class LoopAssembly {
                 admission,
                 watermarkSender,
                 hooks,
+                markClock,
+                busyKeys,
                 snapshots.getCutBarrier(),
                 (replica, state) -> new ShardLeader(
                         replica,

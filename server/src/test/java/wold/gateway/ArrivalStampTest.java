@@ -57,7 +57,8 @@ class ArrivalStampTest {
                 Map.of("Echo", _ -> (body, callback) -> callback.accept(Response.createJson(200, body))),
                 Map.of(),
                 Map.of(),
-                Map.of());
+                Map.of(),
+                GatewayExtensions.NONE.latencies());
         gateway = fixture.createGateway(loop, extensions, GatewaySettings.DEFAULT);
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         listener = new ClientListener(loop, address, clusterClock, (channel, acceptMillis) -> {

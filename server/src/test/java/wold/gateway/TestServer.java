@@ -65,7 +65,8 @@ final class TestServer implements AutoCloseable {
                         }),
                 Map.of(),
                 Map.of(),
-                Map.of("ReadSnapshot", _ -> (_, callback) -> callback.accept(Response.EMPTY_JSON)));
+                Map.of("ReadSnapshot", _ -> (_, callback) -> callback.accept(Response.EMPTY_JSON)),
+                GatewayExtensions.NONE.latencies());
         gateway = fixture.createGateway(loop, extensions, settings);
         address = (InetSocketAddress) new ServerBootstrap()
                 .group(loop)

@@ -27,6 +27,7 @@ import wold.tools.command.TableCommand;
 import wold.tools.command.TransactionCommand;
 import wold.tools.encryption.EncryptionCommand;
 import wold.tools.encryption.PurgeCommand;
+import wold.tools.trace.TraceCommand;
 
 /** The command line. The {@code wold} script chooses the JVM, and handles the commands that the footer lists. */
 @Command(
@@ -53,6 +54,7 @@ public final class Main {
             RestoreCommand.class,
             BenchCommand.class,
             StatusPageCommand.class,
+            TraceCommand.class,
             SiteCommand.class,
             SettingCommand.class,
             ShardCommand.class,

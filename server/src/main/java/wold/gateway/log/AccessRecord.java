@@ -52,6 +52,14 @@ public final class AccessRecord {
         }
     }
 
+    public @Nullable String getOperation() {
+        return operation;
+    }
+
+    public List<String> getTableNames() {
+        return tableNames;
+    }
+
     public void addAllTables() {
         coversAllTables = true;
     }

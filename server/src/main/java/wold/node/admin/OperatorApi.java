@@ -52,6 +52,8 @@ public final class OperatorApi {
     private final Executor executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("monitoring").daemon().factory());
 
+    private final TraceApi traces = new TraceApi(executor);
+
     private @Nullable ProcessStatus snapshot;
     private long snapshotNanos;
 
@@ -79,6 +81,11 @@ public final class OperatorApi {
                 "DescribeNode",
                 key -> (_, callback) -> renderJson(current -> NodeReport.createFrom(current, key), callback));
         readOperations.put("DescribeCluster", _ -> (body, callback) -> describeCluster(node, loop, body, callback));
+        readOperations.put(
+                "DescribeTraces",
+                key -> (body, callback) ->
+                        traces.describeTraces(node, loop.getContext().nodeId(), key, body, callback));
+        readOperations.put("DescribeTraffic", key -> (_, callback) -> traces.describeTraffic(node, key, callback));
         readOperations.put("DescribeReplicas", _ -> (_, callback) -> sendJson(node.createInventory(), callback));
         var recoveryOperations = new HashMap<String, Function<Requester, GatewayExtensions.AdminOperation>>();
         recoveryOperations.put("FoundShards", _ -> new BootstrapShardsOperation(node));
@@ -115,7 +122,8 @@ public final class OperatorApi {
                 changeOperations,
                 recoveryOperations,
                 readOperations,
-                snapshotOperations);
+                snapshotOperations,
+                traces.getLatencies(loop)::recordRequest);
     }
 
     /** Answers the results that all map commands share. */

@@ -20,7 +20,7 @@ import wold.metadata.AccessKey;
 import wold.metadata.MapStatus;
 import wold.node.Node;
 import wold.node.StartupException;
-import wold.node.monitoring.NodeReport;
+import wold.node.monitoring.KeyFormatter;
 import wold.node.recovery.AttemptQuery;
 import wold.node.tls.RecoveryAuthority;
 
@@ -114,7 +114,7 @@ public final class ScanAttemptsOperation implements GatewayExtensions.AdminOpera
             return "unknown table with id=" + KeyLayout.getTableId(key);
         }
         return requesterKey.rights().mayGetEveryItem()
-                ? table.name() + ": " + NodeReport.formatKey(new KeySchema(table), key)
+                ? table.name() + ": " + KeyFormatter.formatKey(new KeySchema(table), key)
                 : table.name();
     }
 }

@@ -1,19 +1,10 @@
 package wold.node.monitoring;
 
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
-import wold.item.Items;
-import wold.item.KeyLayout;
-import wold.item.KeySchema;
 import wold.metadata.AccessKey;
-import wold.metadata.rights.Right;
 import wold.node.NodeStatus;
 import wold.node.tls.CertificateStatus;
 import wold.raft.ReplicaStatus;
@@ -106,44 +97,21 @@ public record NodeReport(
                 snapshot.sumTransactions(TransactionStatistics::committedCount),
                 snapshot.sumTransactions(TransactionStatistics::declinedCount),
                 snapshot.sumTransactions(TransactionStatistics::conflictCount),
-                encodeHistogram(snapshot.mergeLatencyMicros()),
+                Histograms.encodeHistogram(snapshot.mergeLatencyMicros()),
                 listContendedKeys(status, caller),
                 snapshot.retransmissionRateByPeer(),
                 snapshot.slowdown(),
                 snapshot.certificate());
     }
 
-    private static boolean maySeeItemKeys(AccessKey caller, String tableName) {
-        return caller.isUnlimitedAdmin()
-                || (caller.rights().hasRight(Right.GET) && caller.rights().coversTable(tableName));
-    }
-
     private static List<ContendedKey> listContendedKeys(NodeStatus status, AccessKey caller) {
+        var keys = new KeyFormatter(status.map(), caller);
         return status.loops().stream()
                 .flatMap(loop -> loop.transactions().contendedKeys().stream())
-                .flatMap(contended -> status.map().tables().values().stream()
-                        .filter(table -> table.id() == KeyLayout.getTableId(contended.key()))
-                        .filter(table -> caller.rights().coversTable(table.name()))
-                        .map(table -> new ContendedKey(
-                                table.name(),
-                                maySeeItemKeys(caller, table.name())
-                                        ? formatKey(new KeySchema(table), contended.key())
-                                        : "(hidden)",
-                                contended.conflictCount())))
+                .flatMap(contended -> keys
+                        .describeItem(contended.key())
+                        .map(item -> new ContendedKey(item.table(), item.key(), contended.conflictCount()))
+                        .stream())
                 .toList();
-    }
-
-    public static String formatKey(KeySchema schema, byte[] key) {
-        return Items.decode(schema.decodeKey(key)).entrySet().stream()
-                .map(attribute -> attribute.getKey() + " = "
-                        + (attribute.getValue() instanceof byte[] bytes
-                                ? "0x" + HexFormat.of().formatHex(bytes)
-                                : attribute.getValue()))
-                .collect(Collectors.joining(", "));
-    }
-
-    private static byte[] encodeHistogram(Histogram histogram) {
-        byte[] bytes = new byte[histogram.getNeededByteBufferCapacity()];
-        return Arrays.copyOf(bytes, histogram.encodeIntoCompressedByteBuffer(ByteBuffer.wrap(bytes)));
     }
 }

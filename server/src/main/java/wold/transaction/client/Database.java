@@ -28,6 +28,11 @@ public interface Database {
      */
     Database bindArrival(long arrivalMillis);
 
+    /** Like {@link #bindArrival(long)}; the trace of a transaction begins at {@code startNanos}. */
+    default Database bindArrival(long arrivalMillis, long startNanos) {
+        return bindArrival(arrivalMillis);
+    }
+
     /**
      * Returns a view whose requests {@link #fenceMap} can stop.
      *

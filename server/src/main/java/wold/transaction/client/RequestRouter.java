@@ -14,6 +14,7 @@ import wold.routing.Router;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.time.TimerWheel;
+import wold.trace.SpanRecorder;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.loop.NodeHooks;
 import wold.transaction.loop.ResendPolicy;
@@ -30,6 +31,9 @@ import wold.transaction.support.TransactionSettings;
 
 /** One loop's outstanding requests: sends each to its shard's leader, and again until it is answered or too late. */
 public final class RequestRouter {
+    /** The {@code startNanos} of a request that begins with its routing. */
+    static final long NO_START = Long.MIN_VALUE;
+
     private static final int FIRST_CHECK_MILLIS = 90;
     private static final int CHECK_MILLIS = 40;
     private static final int RETRY_DELAY_MILLIS = 45;
@@ -57,6 +61,10 @@ public final class RequestRouter {
         /** Null once the request is answered. */
         @Nullable
         BiConsumer<Result, @Nullable Position> callback;
+
+        /** Null unless it is a transaction. */
+        @Nullable
+        RequestTrace trace;
 
         int timerId;
         int sendCount;
@@ -116,6 +124,7 @@ public final class RequestRouter {
     private final NodeHooks hooks;
     private final LongSupplier clusterTime;
     private final Router router;
+    private final SpanRecorder spans;
     private final LeaderContacts contacts;
     private final ChainedTable<PendingRequest> requestsById = new ChainedTable<>();
     private final NoticePoller poller;
@@ -145,7 +154,9 @@ public final class RequestRouter {
             MessageSender sender,
             Supplier<TransactionSettings> settings,
             NodeHooks hooks,
-            LongSupplier clusterTime) {
+            LongSupplier clusterTime,
+            SpanRecorder spans) {
+        this.spans = spans;
         this.context = context;
         this.timers = timers;
         this.policy = policy;
@@ -176,7 +187,7 @@ public final class RequestRouter {
     /** Starts a request on behalf of a caller with {@code mapVersion}. */
     public void startRequest(
             int shard, Request request, long mapVersion, BiConsumer<Result, @Nullable Position> callback) {
-        startRequest(shard, request, clusterTime.getAsLong(), () -> mapVersion, callback);
+        startRequest(shard, request, clusterTime.getAsLong(), NO_START, () -> mapVersion, callback);
     }
 
     /** {@code arrivalMillis} is the cluster time from which a leader counts the request's age. */
@@ -184,10 +195,19 @@ public final class RequestRouter {
             int shard,
             Request request,
             long arrivalMillis,
+            long startNanos,
             LongSupplier mapVersion,
             BiConsumer<Result, @Nullable Position> callback) {
+        RequestTrace trace = request instanceof Request.Submit submit
+                ? new RequestTrace(
+                        submit, startNanos == NO_START ? context.clock().getNanos() : startNanos)
+                : null;
         Result refusal = findRefusal(shard, request);
         if (refusal != null) {
+            if (trace != null) {
+                trace.recordResult(
+                        spans, router, nextRequestId++, refusal, context.clock().getNanos());
+            }
             context.executor().execute(() -> callback.accept(refusal, null));
             return;
         }
@@ -199,6 +219,7 @@ public final class RequestRouter {
                 arrivalMillis,
                 mapVersion,
                 callback);
+        pending.trace = trace;
         requestsById.addEntry(pending);
         transmitRequest(pending);
         pending.timerId = timers.scheduleTask(FIRST_CHECK_MILLIS, pending);
@@ -294,6 +315,9 @@ public final class RequestRouter {
         }
         contacts.recordAnswer(pending.shard, senderId, timers.getNowMillis());
         pending.noticeResult = notice.result();
+        if (pending.trace != null) {
+            pending.trace.recordNotice(context.clock().getNanos());
+        }
         pending.uncommittedPositions = new ArrayList<>();
         boolean isBusy = countNotice() >= MIN_NOTICES_PER_BUSY_TICK;
         List<Position> visiblePositions = new ArrayList<>(notice.positions().size());
@@ -472,6 +496,9 @@ public final class RequestRouter {
             return;
         }
         pending.sendNanos = context.clock().getNanos();
+        if (pending.trace != null) {
+            pending.trace.recordTransmission(pending.targetId, pending.sendNanos);
+        }
         int timeoutMillis = (int) Math.max(0, pending.deadlineMillis - timers.getNowMillis());
         sender.sendMessage(
                 pending.targetId,
@@ -499,6 +526,11 @@ public final class RequestRouter {
         BiConsumer<Result, @Nullable Position> callback = Objects.requireNonNull(pending.callback);
         requestsById.removeEntry(pending);
         timers.cancelTask(pending.timerId, pending);
+        if (pending.trace != null) {
+            pending.trace.recordResult(
+                    spans, router, pending.id, result, context.clock().getNanos());
+            pending.trace = null;
+        }
         // A delayed resend may still refer to the request, and must not keep its payload alive.
         pending.callback = null;
         pending.request = null;

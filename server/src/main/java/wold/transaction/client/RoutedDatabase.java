@@ -33,6 +33,7 @@ public final class RoutedDatabase implements Database {
     private final RequestRouter requests;
     private final StreamShards streams;
     private final LongSupplier arrivalMillis;
+    private final long startNanos;
     private final LongSupplier mapVersion;
     private final ResendContext resendContext;
 
@@ -51,6 +52,7 @@ public final class RoutedDatabase implements Database {
                 requests,
                 streams,
                 clusterTime,
+                RequestRouter.NO_START,
                 () -> Caller.NO_MAP_VERSION,
                 ResendContext.UNSIGNED);
     }
@@ -63,6 +65,7 @@ public final class RoutedDatabase implements Database {
             RequestRouter requests,
             StreamShards streams,
             LongSupplier arrivalMillis,
+            long startNanos,
             LongSupplier mapVersion,
             ResendContext resendContext) {
         this.router = router;
@@ -72,12 +75,18 @@ public final class RoutedDatabase implements Database {
         this.requests = requests;
         this.streams = streams;
         this.arrivalMillis = arrivalMillis;
+        this.startNanos = startNanos;
         this.mapVersion = mapVersion;
         this.resendContext = resendContext;
     }
 
     @Override
     public Database bindArrival(long boundMillis) {
+        return bindArrival(boundMillis, startNanos);
+    }
+
+    @Override
+    public Database bindArrival(long boundMillis, long boundStartNanos) {
         return new RoutedDatabase(
                 router,
                 timers,
@@ -86,6 +95,7 @@ public final class RoutedDatabase implements Database {
                 requests,
                 streams,
                 () -> boundMillis,
+                boundStartNanos,
                 mapVersion,
                 resendContext);
     }
@@ -100,6 +110,7 @@ public final class RoutedDatabase implements Database {
                 requests,
                 streams,
                 arrivalMillis,
+                startNanos,
                 boundVersion,
                 resendContext);
     }
@@ -114,6 +125,7 @@ public final class RoutedDatabase implements Database {
                 requests,
                 streams,
                 arrivalMillis,
+                startNanos,
                 mapVersion,
                 boundContext);
     }
@@ -246,7 +258,12 @@ public final class RoutedDatabase implements Database {
 
     void sendRequest(int shard, Request request, Consumer<Result> callback) {
         requests.startRequest(
-                shard, request, arrivalMillis.getAsLong(), mapVersion, (result, _) -> callback.accept(result));
+                shard,
+                request,
+                arrivalMillis.getAsLong(),
+                startNanos,
+                mapVersion,
+                (result, _) -> callback.accept(result));
     }
 
     private void sendBroadcast(int shard, Request request, Consumer<Result> callback) {

@@ -15,6 +15,8 @@ import wold.ledger.RecordOrigin;
 import wold.load.Refusal;
 import wold.runtime.Invariants;
 import wold.time.TimestampClock;
+import wold.trace.Span;
+import wold.trace.SpanRecorder;
 import wold.transaction.loop.Admission;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
@@ -86,6 +88,12 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     final long startMillis;
 
     long noticeNanos = NO_NOTICE;
+    /** When it sent its first Prepares. */
+    long startNanos;
+    /** When it last sent a request for a vote that had waited for other votes; initially {@link #startNanos}. */
+    long lastRoundNanos;
+    /** The shard of the durable vote that arrived last. */
+    int lastVoteShard;
     /** The start of the vote timeout: when the coordinator last sent a Prepare that it had delayed itself. */
     long voteTimerStartMillis;
     /** In shard order. */
@@ -223,6 +231,37 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return token.high() == tokenHigh && token.low() == tokenLow;
     }
 
+    /** Call it with the Decision. An attempt that an earlier leader started has no span. */
+    void recordSpan(SpanRecorder spans, Outcome decided, long nowNanos) {
+        Caller caller = firstCaller;
+        if (caller == null) {
+            return;
+        }
+        int awaitedShard = lastVoteShard;
+        for (Part part : parts) {
+            awaitedShard = part.isDurable() || isPrepareWithheld(part) ? awaitedShard : part.shard;
+        }
+        Span.Status status = decided instanceof Outcome.Abandoned
+                ? Span.Status.ABANDONED
+                : decided.isCommitted() ? Span.Status.COMMITTED : Span.Status.CANCELLED;
+        long arrivalNanos = caller.arrivalNanos();
+        spans.recordSpan(
+                tokenHigh,
+                (int) payloadLow,
+                nowNanos,
+                new Span.Coordinator(
+                        caller.nodeId(),
+                        caller.requestId(),
+                        caller.sendCount(),
+                        getId().computeTraceId(),
+                        status,
+                        awaitedShard,
+                        SpanRecorder.computeMicros(arrivalNanos, startNanos),
+                        SpanRecorder.computeMicros(arrivalNanos, lastRoundNanos),
+                        SpanRecorder.computeMicros(arrivalNanos, noticeNanos),
+                        SpanRecorder.computeMicros(arrivalNanos, nowNanos)));
+    }
+
     Digest getPayload() {
         return new Digest(payloadHigh, payloadLow);
     }
@@ -338,6 +377,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         part.epoch = report.epoch();
         part.timestamp = report.timestamp();
         part.recordCount = report.recordCount();
+        lastVoteShard = report.durable() ? part.shard : lastVoteShard;
         part.state = report.durable() ? Part.State.DURABLE : Part.State.TENTATIVE;
         slotDelayMillis = Math.max(slotDelayMillis, report.slotDelayMillis());
     }

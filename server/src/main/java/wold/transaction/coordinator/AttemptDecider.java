@@ -8,6 +8,7 @@ import wold.load.Refusal;
 import wold.routing.Router;
 import wold.runtime.LoopContext;
 import wold.time.TimerWheel;
+import wold.trace.SpanRecorder;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
@@ -43,6 +44,7 @@ public final class AttemptDecider {
     private final PrepareSender prepares;
     private final AttemptFinisher finisher;
     private final IndexChanges indexChanges;
+    private final SpanRecorder spans;
 
     public AttemptDecider(
             LoopContext context,
@@ -57,7 +59,9 @@ public final class AttemptDecider {
             OutcomeCounters outcomes,
             PrepareSender prepares,
             AttemptFinisher finisher,
-            IndexChanges indexChanges) {
+            IndexChanges indexChanges,
+            SpanRecorder spans) {
+        this.spans = spans;
         this.indexChanges = indexChanges;
         this.context = context;
         this.router = router;
@@ -266,6 +270,7 @@ public final class AttemptDecider {
                         attempt.getTimestamp(),
                         attempt.getRecordCount()),
                 isAwaited);
+        attempt.recordSpan(spans, outcome, markClock.getNanos());
         attempt.recordDecision(outcome, decisionIndex);
         timers.cancelTask(attempt.timerId, attempt);
         attempt.setReservedBytes(memory, 0);

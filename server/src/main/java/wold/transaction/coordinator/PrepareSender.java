@@ -3,6 +3,7 @@ package wold.transaction.coordinator;
 import java.util.Objects;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
+import wold.time.Clock;
 import wold.time.TimerWheel;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.loop.MessageSender;
@@ -20,18 +21,26 @@ public final class PrepareSender {
 
     private final LoopContext context;
     private final TimerWheel timers;
+    private final Clock batchClock;
     private final ContentionTracker contention;
     private final MessageSender sender;
 
-    public PrepareSender(LoopContext context, TimerWheel timers, ContentionTracker contention, MessageSender sender) {
+    public PrepareSender(
+            LoopContext context,
+            TimerWheel timers,
+            Clock batchClock,
+            ContentionTracker contention,
+            MessageSender sender) {
         this.context = context;
         this.timers = timers;
+        this.batchClock = batchClock;
         this.contention = contention;
         this.sender = sender;
     }
 
     void sendFirstPrepares(Attempt attempt, OperationList operations) {
-
+        attempt.startNanos = batchClock.getNanos();
+        attempt.lastRoundNanos = attempt.startNanos;
         orderHotParts(attempt, operations);
         for (Part part : attempt.parts) {
             if (part.state != Part.State.WITHHELD) {
@@ -50,6 +59,7 @@ public final class PrepareSender {
      */
     void sendDelayedPrepare(Attempt attempt, Part part) {
         attempt.voteTimerStartMillis = timers.getNowMillis();
+        attempt.lastRoundNanos = batchClock.getNanos();
         sendLaterPrepare(attempt, part);
     }
 
@@ -123,6 +133,7 @@ public final class PrepareSender {
         if (agent != null && agent.awaitsFinalPrepare(part)) {
             attempt.recordDelegation(part);
             agent.finalPrepareCount = 1;
+            attempt.lastRoundNanos = batchClock.getNanos();
             // A retry reaches this participant only after its other votes, too.
             attempt.retryLatencyMillis += (int) (timers.getNowMillis() - attempt.startMillis);
             sendLaterPrepare(attempt, part);

@@ -3,7 +3,10 @@ package wold.transaction.participant;
 import java.util.ArrayList;
 import java.util.List;
 import wold.runtime.LoopContext;
+import wold.runtime.SyncHistory;
 import wold.time.TimerWheel;
+import wold.trace.Span;
+import wold.trace.SpanRecorder;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Message;
 import wold.transaction.replica.ShardLeader;
@@ -16,13 +19,18 @@ public final class VoteReporter {
     private final LoopContext context;
     private final TimerWheel timers;
     private final MessageSender sender;
+    private final SpanRecorder spans;
+    private final SyncHistory syncs;
     private final List<ShardLeader> dueLeaders = new ArrayList<>();
 
     /** Keeps the compiler from removing the prefetching reads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    public VoteReporter(LoopContext context, TimerWheel timers, MessageSender sender) {
+    public VoteReporter(
+            LoopContext context, TimerWheel timers, MessageSender sender, SpanRecorder spans, SyncHistory syncs) {
+        this.spans = spans;
+        this.syncs = syncs;
         this.context = context;
         this.timers = timers;
         this.sender = sender;
@@ -69,14 +77,15 @@ public final class VoteReporter {
                     : getFirstTentativeMark(leader).prefetchFields();
         }
         prefetchSum += sum;
+        long nowNanos = context.clock().getNanos();
         for (int index = 0; index < dueLeaders.size(); index++) {
-            reportDurableVotes(dueLeaders.get(index));
+            reportDurableVotes(dueLeaders.get(index), nowNanos);
         }
         dueLeaders.clear();
         return true;
     }
 
-    private void reportDurableVotes(ShardLeader leader) {
+    private void reportDurableVotes(ShardLeader leader, long nowNanos) {
         prefetchDurableMarks(leader);
         leader.firstTentativeIndex = Long.MAX_VALUE;
         for (; leader.isServing() && leader.tentativeMarkCount > 0; leader.tentativeMarkCount--) {
@@ -87,9 +96,21 @@ public final class VoteReporter {
             }
             if (mark instanceof Vote vote) {
                 context.reachFaultPoint("participant.afterVoteCommitted");
+                recordSpan(vote, nowNanos);
                 sendReport(vote, true);
             }
         }
+    }
+
+    private void recordSpan(Vote vote, long nowNanos) {
+        long startNanos = vote.createdNanos;
+        var span = new Span.Participant(
+                vote.getAttempt().computeTraceId(),
+                vote.leader.shard,
+                SpanRecorder.computeMicros(startNanos, vote.createdNanos),
+                SpanRecorder.computeMicros(startNanos, syncs.findSyncNanos(vote.createdNanos)),
+                SpanRecorder.computeMicros(startNanos, nowNanos));
+        spans.recordSpan(vote.writerId, nowNanos, span);
     }
 
     private void prefetchDurableMarks(ShardLeader leader) {

@@ -75,7 +75,15 @@ public final class StreamHost implements MessageHandler {
             case StreamRequest.Fence fence -> logFence(replica, fence.minTimestamp(), deadlineMillis, sendReply);
             case StreamRequest.Read read when read.needsLeader() -> readState(replica, read, deadlineMillis, sendReply);
             case StreamRequest.Read read -> {
-                var caller = new Caller(senderId, loopIndex, requestId, 0, deadlineMillis, 0, read.mapVersion());
+                var caller = new Caller(
+                        senderId,
+                        loopIndex,
+                        requestId,
+                        0,
+                        deadlineMillis,
+                        0,
+                        read.mapVersion(),
+                        timers.getNowMillis() * 1_000_000);
                 Runnable submitRead = () -> reader.submitRead(address, caller, read, sendReply);
                 if (replica.requestApply()) {
                     timers.scheduleTask(0, submitRead);

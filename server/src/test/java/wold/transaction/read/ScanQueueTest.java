@@ -46,7 +46,7 @@ class ScanQueueTest {
     void skipsManyExpiredRequestsWithoutRecursion() {
         submitScans("a", "b");
         for (int requestId = 1000; requestId < 101_000; requestId++) {
-            queue.submitScan(new Caller(1, 0, requestId, 1, 0, 0, 0), Runnable::run);
+            queue.submitScan(new Caller(1, 0, requestId, 1, 0, 0, 0, 0), Runnable::run);
         }
         submitScans("c");
         freeActions.getFirst().run();
@@ -56,7 +56,7 @@ class ScanQueueTest {
     /** A name's first character is its request id. */
     private void submitScans(String... names) {
         for (String name : names) {
-            queue.submitScan(new Caller(1, 0, name.charAt(0), 1, 0, 0, 0), freeSlot -> {
+            queue.submitScan(new Caller(1, 0, name.charAt(0), 1, 0, 0, 0, 0), freeSlot -> {
                 startedScans.add(name);
                 freeActions.add(freeSlot);
             });

@@ -160,10 +160,19 @@ public final class AdminClient implements AutoCloseable {
 
     /** Sends an operation to every node, and returns a description of each node that gave no answer. */
     public List<String> callEveryNode(String operation, Map<String, ?> request) {
+        return callEveryNode(node -> callNode(node, operation, request, Map.of(), STATUS_TIMEOUT));
+    }
+
+    public interface NodeCall {
+        void callNode(ClusterFile.Node node) throws IOException;
+    }
+
+    /** Runs {@code call} for several nodes at a time, and returns a description of each node that gave no answer. */
+    public List<String> callEveryNode(NodeCall call) {
         return file.nodes().stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALLS, node -> {
                     try {
-                        callNode(node, operation, request, Map.of(), STATUS_TIMEOUT);
+                        call.callNode(node);
                         return Optional.<String>empty();
                     } catch (IOException exception) {
                         return Optional.of(node.name() + ": " + describeFailure(exception));

@@ -1,15 +1,13 @@
 package wold.tools.status;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import wold.node.monitoring.Histograms;
 import wold.node.monitoring.NodeReport;
-import wold.tools.cluster.CommandException;
 
 /** Turns the nodes' cumulative counters into rates and percentiles per interval. */
 final class TrafficHistory {
@@ -69,10 +67,6 @@ final class TrafficHistory {
     }
 
     private static Histogram decodeLatency(NodeReport report) {
-        try {
-            return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(report.latencyMicros()), 0);
-        } catch (DataFormatException exception) {
-            throw new CommandException("node id=" + report.id() + " sent an invalid histogram", exception);
-        }
+        return Histograms.decodeHistogram(report.latencyMicros());
     }
 }
