@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,7 @@ class AccessLogFilesTest {
             Thread.sleep(10);
         }
 
-        assertThat(directory.resolve("access-1.jsonl")).hasContent("\nfills a whole file\n");
+        assertThat(directory.resolve("access-1.jsonl")).hasContent("fills a whole file\n");
     }
 
     @Test
@@ -76,20 +77,72 @@ class AccessLogFilesTest {
     }
 
     @Test
-    void syncsARotatedFileBeforeItConfirmsItsLines() throws Exception {
+    void syncsTheFileAndItsNameBeforeItConfirmsLines() throws Exception {
         var files = AccessLogFiles.startWriter(directory, 80);
-        assertThat(writeAndWait(files, "first\n")).isTrue();
+
+        assertThat(recordSyncs(files, "fills the file\n", "starts the next\n"))
+                .containsSubsequence(getFile(0), directory, getFile(0));
+        assertThat(getFile(1)).hasContent("fills the file");
+    }
+
+    /** Only a descriptor that was open during a write is sure to report its failure. */
+    @Test
+    void syncsThroughTheDescriptorThatHasWritten() throws Exception {
+        var files = AccessLogFiles.startWriter(directory, 1 << 20);
+        Path movedFile = Files.move(getFile(0), directory.resolve("moved"));
+
+        assertThat(recordSyncs(files, "line\n")).contains(getFile(0));
+        assertThat(movedFile).hasContent("line");
+    }
+
+    @Test
+    void keepsConfirmedLinesWhileRotationsFail() throws Exception {
+        for (int index = 1; index < 8; index++) {
+            Files.createDirectories(getFile(index).resolve("entry"));
+        }
+        var files = AccessLogFiles.startWriter(directory, 80);
+
+        List<String> confirmedLines = Stream.of("line 1", "line 2", "line 3", "line 4", "line 5")
+                .filter(line -> writeAndWait(files, line + "\n"))
+                .toList();
+
+        assertThat(Files.readAllLines(getFile(0))).isEqualTo(confirmedLines).hasSize(2);
+        Files.delete(getFile(1).resolve("entry"));
+        Files.delete(getFile(1));
+        assertThat(writeAndWait(files, "line 6\n")).isTrue();
+        assertThat(Files.readAllLines(getFile(1))).isEqualTo(confirmedLines);
+        assertThat(getFile(0)).hasContent("line 6");
+    }
+
+    @Test
+    void keepsTheNewestEightFiles() {
+        var files = AccessLogFiles.startWriter(directory, 80);
+
+        for (int index = 10; index >= 0; index--) {
+            assertThat(writeAndWait(files, "fills file " + index + "\n")).isTrue();
+        }
+
+        assertThat(directory.toFile().list()).hasSize(8);
+        for (int index = 0; index < 8; index++) {
+            assertThat(getFile(index)).hasContent("fills file " + index);
+        }
+    }
+
+    private Path getFile(int fileIndex) {
+        return directory.resolve("access-" + fileIndex + ".jsonl");
+    }
+
+    private List<Path> recordSyncs(AccessLogFiles files, String... texts) throws Exception {
         Path recordingFile = directory.resolve("syncs.jfr");
         try (var recording = new Recording()) {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.start();
-            assertThat(writeAndWait(files, "fills the file\n")).isTrue();
+            assertThat(texts).allMatch(text -> writeAndWait(files, text));
             recording.dump(recordingFile);
         }
-
-        assertThat(RecordingFile.readAllEvents(recordingFile))
-                .extracting(event -> Path.of(event.getString("path")))
-                .contains(directory.resolve("access-0.jsonl"), directory.resolve("access-1.jsonl"), directory);
+        return RecordingFile.readAllEvents(recordingFile).stream()
+                .map(event -> Path.of(event.getString("path")))
+                .toList();
     }
 
     @Test
