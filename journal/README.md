@@ -642,3 +642,5 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 ### Since 0.5.0
 
 - [export-replaces-definition](bugs/export-replaces-definition.md): `restore --replace` of an export dropped the table's definition.
+- [read-key-stops-backup](bugs/read-key-stops-backup.md): A read-only key could stop the continuous backup.
+- [access-log-rotation-erases-lines](bugs/access-log-rotation-erases-lines.md): A failed rotation erased confirmed lines of the access log.

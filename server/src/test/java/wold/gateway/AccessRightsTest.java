@@ -272,6 +272,39 @@ class AccessRightsTest {
         assertThat(fixture.catalog.storedKeys).containsOnlyKeys("ROOT");
     }
 
+    /** Release 0.5.0 stored the masks 0xd0f for the group read, and 0x40f if it was limited to tables. */
+    @Test
+    void deniesBackupsToTheGroupReadOfEveryRelease() {
+        for (Rights rights : List.of(
+                Rights.parseNames(List.of("read"), Set.of()),
+                Rights.parseNames(List.of("read"), Set.of("accounts")),
+                Rights.createFromFlags(true, false, true),
+                new Rights(0xd0f, Set.of()),
+                new Rights(0x40f, Set.of("accounts")))) {
+            fixture.accessKey = new AccessKey("READER", "secret", rights);
+            fixture.catalog.addAccessKey(fixture.accessKey, _ -> {});
+
+            assertThat(isDenied("UpdateArchive", "{}")).as("%s", rights).isTrue();
+            assertThat(isDenied("FenceTimestamps", "{}")).as("%s", rights).isTrue();
+            assertThat(isDenied("GetItem", "{@NAME,@KEY}")).as("%s", rights).isFalse();
+            assertThat(rights.listNames()).doesNotContain("backup");
+            assertThat(rights.coversRights(Rights.parseNames(List.of("backup"), rights.tableNames())))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void grantsBackupsThatAreNamedBesideTheGroupRead() {
+        for (String members : List.of("", ",'TableNames':['accounts']")) {
+            JsonNode key = sendRequest("CreateAccessKey", "{'Rights':['read','backup']" + members + "}")
+                    .getJson();
+            assertThat(key.toString()).contains("\"backup\"", "\"ReadOnly\":false");
+        }
+        useKey("read backup");
+        assertThat(isDenied("UpdateArchive", "{}")).isFalse();
+        assertThat(Rights.ALL.coversRights(fixture.accessKey.rights())).isTrue();
+    }
+
     @Test
     void describesReadKeyWithoutDataRights() {
         JsonNode key = sendRequest("CreateAccessKey", "{'ReadOnly':true,'Name':'reports'}")

@@ -11,7 +11,7 @@ import java.util.TreeSet;
 /**
  * What an access key may do.
  *
- * @param mask one bit for the ordinal of each {@link Right}
+ * @param mask one bit for the ordinal of each {@link Right}, as the cluster map stores it. {@link #hasRight} interprets it
  * @param tableNames the only tables that its requests may name, or empty for all
  */
 public record Rights(int mask, Set<String> tableNames) {
@@ -19,7 +19,18 @@ public record Rights(int mask, Set<String> tableNames) {
             createMask(Right.GET, Right.QUERY, Right.SCAN, Right.STREAM, Right.DESCRIBE_TRANSACTION);
     private static final int WRITE_MASK = createMask(Right.PUT, Right.UPDATE, Right.DELETE, Right.CONDITION_CHECK);
 
-    public static final Rights READ = new Rights(ITEM_READ_MASK | createMask(Right.BACKUP, Right.MONITOR), Set.of());
+    /** Releases through 0.5.0 stored these for the group read, without and with tables. They grant no backup. */
+    private static final int LEGACY_READ_MASK = ITEM_READ_MASK | createMask(Right.BACKUP, Right.MONITOR);
+
+    private static final int LEGACY_TABLE_READ_MASK =
+            createMask(Right.GET, Right.QUERY, Right.SCAN, Right.STREAM, Right.BACKUP);
+
+    /** Distinguishes a key that names the right backup from the two masks above. Release 0.5.0 keeps and ignores this bit. */
+    private static final int EXPLICIT_BACKUP_FLAG = 1 << 30;
+
+    /** None of its rights changes anything. A backup holds the only snapshot, and can stop another backup. */
+    public static final Rights READ = new Rights(ITEM_READ_MASK | createMask(Right.MONITOR), Set.of());
+
     public static final Rights WRITE = new Rights(WRITE_MASK, Set.of());
     public static final Rights DATA =
             new Rights(ITEM_READ_MASK | WRITE_MASK | createMask(Right.CANCEL_TRANSACTION), Set.of());
@@ -63,7 +74,7 @@ public record Rights(int mask, Set<String> tableNames) {
             Rights group = GROUPS.get(lowerCaseName);
             mask |= group == null ? createMask(parseRight(lowerCaseName)) : group.mask & groupFilter;
         }
-        var rights = new Rights(mask, tableNames);
+        var rights = new Rights(isLegacyReadMask(mask) ? mask | EXPLICIT_BACKUP_FLAG : mask, tableNames);
         if (!tableNames.isEmpty() && rights.hasRight(Right.MANAGE_CLUSTER)) {
             throw new IllegalArgumentException(
                     "The right manage-cluster affects all tables, and cannot be limited to some");
@@ -72,11 +83,11 @@ public record Rights(int mask, Set<String> tableNames) {
     }
 
     public boolean hasRight(Right right) {
-        return (mask & (1 << right.ordinal())) != 0;
+        return (getGrantedMask() & (1 << right.ordinal())) != 0;
     }
 
     public boolean hasAnyRightOf(Rights other) {
-        return (mask & other.mask) != 0;
+        return (getGrantedMask() & other.getGrantedMask()) != 0;
     }
 
     public boolean coversTable(String tableName) {
@@ -85,7 +96,7 @@ public record Rights(int mask, Set<String> tableNames) {
 
     /** Returns whether these rights permit everything that {@code other} does. */
     public boolean coversRights(Rights other) {
-        return (other.mask & ~mask) == 0
+        return (other.getGrantedMask() & ~getGrantedMask()) == 0
                 && (tableNames.isEmpty() || (!other.tableNames.isEmpty() && tableNames.containsAll(other.tableNames)));
     }
 
@@ -102,6 +113,14 @@ public record Rights(int mask, Set<String> tableNames) {
 
     public List<String> listSortedTableNames() {
         return tableNames.stream().sorted().toList();
+    }
+
+    private int getGrantedMask() {
+        return mask & ~(isLegacyReadMask(mask) ? 1 << Right.BACKUP.ordinal() : EXPLICIT_BACKUP_FLAG);
+    }
+
+    private static boolean isLegacyReadMask(int mask) {
+        return mask == LEGACY_READ_MASK || mask == LEGACY_TABLE_READ_MASK;
     }
 
     private static Right parseRight(String name) {

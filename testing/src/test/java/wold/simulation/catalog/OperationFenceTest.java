@@ -151,6 +151,20 @@ class OperationFenceTest {
                         assertThat(errorType).as(operation).isEmpty());
     }
 
+    @Test
+    void permitsTheGroupReadNoChange() {
+        AccessKey key = createKey("'Rights':['read']");
+
+        assertThat(sendRequests(
+                        key,
+                        api.listOperationNames().stream()
+                                .filter(name -> !name.matches("(Describe|List|(Batch|Transact)?Get).*|Query|Scan"))
+                                .toList()))
+                .containsKeys("UpdateArchive", "CreateSnapshot", "ReleaseSnapshot")
+                .allSatisfy((operation, errorType) ->
+                        assertThat(errorType).as(operation).isEqualTo("AccessDeniedException"));
+    }
+
     @ParameterizedTest
     @EnumSource
     void refusesARevokedKey(NodeState state) {

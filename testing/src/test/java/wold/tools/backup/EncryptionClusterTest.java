@@ -214,7 +214,7 @@ class EncryptionClusterTest extends BackupTestBase {
     /** Returns the report that a key gets which is limited to {@code tableName}. */
     private String describeEncryption(String tableName) {
         var key = client.callCluster(
-                "CreateAccessKey", Map.of("Rights", List.of("read"), "TableNames", List.of(tableName)));
+                "CreateAccessKey", Map.of("Rights", List.of("read", "monitor"), "TableNames", List.of(tableName)));
         ClusterFile file = client.getClusterFile();
         try (var limitedClient = new AdminClient(new ClusterFile(
                 key.path("AccessKeyId").asString(),

@@ -46,7 +46,7 @@ class AccessKeyClusterTest {
                  "AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "N"}]}""").requireSuccess();
         sendRequest(file, "PutItem", """
                 {"TableName": "accounts", "Item": {"id": {"N": "1"}}}""").requireSuccess();
-        readerFile = createKey("{\"ReadOnly\": true}");
+        readerFile = createKey("{\"Rights\": [\"read\", \"backup\"]}");
     }
 
     @AfterEach
@@ -60,7 +60,7 @@ class AccessKeyClusterTest {
     }
 
     @Test
-    void readOnlyKeyTakesBackupAndStaysReadOnlyAfterRestart() {
+    void backupKeyTakesBackupAndCannotWriteAfterRestart() {
         cluster.stop();
         cluster.startNodes(false);
         Path readerPath = directory.resolve("reader/cluster.json");

@@ -205,7 +205,7 @@ public final class AccessKeyRequests {
         boolean manages = rights.hasAnyRightOf(MANAGING_RIGHTS);
         return json.writeBooleanProperty("DataRights", changesData)
                 .writeBooleanProperty("AdminRights", manages)
-                .writeBooleanProperty("ReadOnly", !changesData && !manages);
+                .writeBooleanProperty("ReadOnly", !changesData && !manages && !rights.hasRight(Right.BACKUP));
     }
 
     private static void writeStrings(JsonGenerator json, String name, List<String> values) {
