@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Creates the archive that UpgradeTest opens: a cluster that was killed under load, shortly after a checkpoint.
 # Usage: create-archive.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE [--deleted-table]. format-1.tar.gz comes from commit 7f39cdd,
-# format-2.tar.gz from 7756e9b, format-3.tar.gz from f33c1e6, and format-4.tar.gz from b4b46fe8. With --deleted-table, as for
-# format-1-deleted-table.tar.gz, one purchase and the deletion of its events table replace the load.
+# format-2.tar.gz from 7756e9b, format-3.tar.gz from f33c1e6, format-4.tar.gz from b4b46fe8, and format-5.tar.gz from aca76f2c.
+# With --deleted-table, as for format-1-deleted-table.tar.gz, one purchase and the deletion of its events table replace the load.
 set -euo pipefail
 wold=$1 archive=$(readlink -f "$2") directory=$(mktemp -d)/cluster
-readonly base_port=18640 worker_count=12
+readonly base_port=15640 worker_count=12
 
 # Arguments: operation, body, further options of curl.
 send_request() {
@@ -138,7 +138,7 @@ if [[ ${3:-} == --deleted-table ]]; then
   write_archive
   exit
 fi
-data_format=$("$wold" --version | sed -n 's/.*\(data format\|cluster version\) \([0-9]*\).*/\2/p' || true)
+data_format=$("$wold" --version | sed -En 's/.*(data format|cluster version|cluster versions [0-9]+ to) ([0-9]+).*/\2/p' || true)
 ((data_format < 3)) || add_format_3_state
 ((data_format < 4)) || add_format_4_state
 

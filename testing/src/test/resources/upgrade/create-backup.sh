@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Creates the archive that BackupRestoreTest restores: a backup by two workers, taken during an incomplete restore.
 # Usage: create-backup.sh WOLD_SCRIPT_OF_THE_RELEASE ARCHIVE. backup-1.tar.gz comes from commit 7756e9b,
-# backup-2.tar.gz from f33c1e6, and backup-3.tar.gz from b4b46fe8.
+# backup-2.tar.gz from f33c1e6, backup-3.tar.gz from b4b46fe8, and backup-4.tar.gz from aca76f2c.
 set -euo pipefail
 wold=$1 archive=$(readlink -f "$2") directory=$(mktemp -d)
-readonly base_port=14900
+readonly base_port=15900
 
 send_request() {
   curl --silent --fail --max-time 5 --aws-sigv4 "aws:amz:$region:dynamodb" --user "$credentials" \

@@ -1,7 +1,6 @@
 package wold.item;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -24,16 +23,10 @@ public record ShardSplit(
         Phase phase,
         long timestamp,
         int ordinal,
-        Integer generation,
-        Integer sourceShard) {
+        int generation,
+        int sourceShard) {
     /** Bounds the size of the map, and the futile splits of a shard with one large or busy partition. */
     public static final int MAX_SHARD_COUNT = 4096;
-
-    public ShardSplit {
-        // The reports of release 0.4.0 omit these.
-        generation = Objects.requireNonNullElse(generation, 0);
-        sourceShard = Objects.requireNonNullElse(sourceShard, parent);
-    }
 
     /** Returns a split in its first phase. */
     public static ShardSplit createCopying(

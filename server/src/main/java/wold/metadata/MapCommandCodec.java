@@ -80,7 +80,6 @@ public final class MapCommandCodec {
         writeCommand(writer, request.command());
         writeList(writer, request.sectionHashes(), ByteWriter::writeLong);
         if (request.requester() != null) {
-            // Release 0.4.0 ignores it.
             writer.writeLong(request.requester().sharedCallId());
         }
         return writer.toByteArray();
@@ -99,7 +98,7 @@ public final class MapCommandCodec {
                         source.readBoolean()));
         MapCommand command = readCommand(reader);
         List<Long> sectionHashes = readList(reader, ByteReader::readLong);
-        if (requester != null && reader.hasRemaining()) {
+        if (requester != null) {
             requester = requester.withSharedCallId(reader.readLong());
         }
         return new MapRequest(id, requester, command, sectionHashes);

@@ -33,7 +33,7 @@ public record MapReset(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ShardSplit> reopenedSplits) {
     public static final MapReset DEFAULT = new MapReset(0, List.of(), List.of(), List.of(), Map.of(), List.of());
 
-    /** No element may be null. The signed JSON omits an empty {@code reopenedSplits}, which release 0.4.0 lacks. */
+    /** No element may be null.  The signed JSON omits an empty {@code reopenedSplits}. */
     public MapReset {
         reopenedSplits = List.copyOf(Objects.requireNonNullElse(reopenedSplits, List.of()));
         keptKeyIds = List.copyOf(keptKeyIds);

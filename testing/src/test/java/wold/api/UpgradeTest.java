@@ -20,19 +20,17 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.auth.signer.Aws4Signer;
 import software.amazon.awssdk.core.SdkBytes;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.dynamodb.DynamoDbClient;
 import software.amazon.awssdk.services.dynamodb.model.AttributeValue;
@@ -43,6 +41,7 @@ import software.amazon.awssdk.services.dynamodb.model.TransactWriteItem;
 import software.amazon.awssdk.services.dynamodb.model.TransactWriteItemsRequest;
 import software.amazon.awssdk.services.dynamodb.model.TransactionCanceledException;
 import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import wold.routing.NodeEntry;
 import wold.tools.Main;
@@ -68,40 +67,12 @@ class UpgradeTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void keepsItemsTokensAndPendingTransactions(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
             extractArchive(dataFormat);
             checkUpgradedCluster();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void upgradesRestoredCopiesOnlyAfterARollback(int dataFormat) throws Exception {
-        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            lock.lock();
-            extractArchive(dataFormat);
-            runShell("mkdir copies && cp -r --parents ?0/data copies");
-            try (LocalCluster _ = LocalCluster.start(directory, LocalClusterOptions.DEFAULT)) {
-                // A witness is written twice a second.
-                Thread.sleep(2_000);
-            }
-            runShell("mkdir witnesses && cp --parents ?0/*.witness witnesses && rm -r ?0/data");
-            extractArchive(dataFormat);
-            runShell("cp -r witnesses/?0 .");
-            // A start of release 0.2.0 overwrites its witness file, even without a quorum.
-            runShell("rm -f ?0/wold-*-?.witness");
-            startAndAssertStatus(status ->
-                    !status.isServing() && status.formatText().contains("cannot prove that every commit survives"));
-
-            // No marker survives, as after a reboot, and each round repeats the terms of the previous one.
-            for (int rollbackCount = 0; rollbackCount < 2; rollbackCount++) {
-                runShell("rm -r ?0/data && cp -r copies/?0 .");
-                rollBackCluster();
-                startAndAssertStatus(ClusterStatus::isSettled);
-            }
         }
     }
 
@@ -145,106 +116,6 @@ class UpgradeTest {
                 .containsEntry("balance", fromN(Integer.toString(OPENING_BALANCE - 1)));
     }
 
-    /** The added node's witness has positions of the abandoned history for the shards that it receives again. */
-    @Test
-    void movesShardsToTheSameNodeAgainAfterARollbackAndAReboot() throws Exception {
-        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            lock.lock();
-            extractArchive(2);
-            runShell("mkdir copies && cp -r --parents ?0/data copies");
-            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
-                    AdminClient admin = new AdminClient(cluster.getClusterFile())) {
-                cluster.addNode("b");
-                waitForStatus(
-                        admin,
-                        status ->
-                                hasMovedShards(status, cluster.getClusterFile().getNode("b1")));
-                // The restart raises the terms above those that the second history reaches.
-                cluster.stop();
-                cluster.startNodes(false);
-                Thread.sleep(2_000);
-            }
-            runShell("ls b1/*.witness && rm -r ?0/data b1/data && cp -r copies/?0 .");
-            rollBackCluster();
-            try (LocalCluster cluster = LocalCluster.open(directory);
-                    AdminClient admin = new AdminClient(cluster.getClusterFile());
-                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
-                cluster.startNodes(false);
-                waitForStatus(
-                        admin,
-                        status ->
-                                hasMovedShards(status, cluster.getClusterFile().getNode("b1")));
-                // The quorums of the moved shards now need b1.
-                cluster.killNode("c0");
-                assertThat(readEventsAndCheckBalances(client)).containsAll(readLines("committed.txt"));
-            }
-        }
-    }
-
-    private static boolean hasMovedShards(ClusterStatus status, ClusterFile.Node target) {
-        return status.isSettled()
-                && status.placement().moveCount() == 0
-                && status.placement().followerIds().stream().anyMatch(ids -> ids.contains(target.id()));
-    }
-
-    @Test
-    void refusesANodeThatWasAddedBeforeARollback() throws Exception {
-        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            lock.lock();
-            extractArchive(3);
-            runShell("mkdir copies && cp -r --parents ?0/data copies");
-            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
-                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
-                client.deleteTable(request -> request.tableName("events"));
-                cluster.addNode("b");
-            }
-            runShell("rm -r ?0/data && cp -r copies/?0 . && cp cluster.toml outdated.toml");
-            rollBackCluster();
-            try (LocalCluster cluster = LocalCluster.open(directory);
-                    AdminClient admin = new AdminClient(cluster.getClusterFile());
-                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
-                assertThatThrownBy(() -> cluster.startNode("b1")).hasMessageContaining("belongs to cluster_id=");
-
-                runShell("sed -i s/cluster.toml/outdated.toml/ b1/node.toml");
-                List.of("b1", "a0").forEach(cluster::startNode);
-                assertThatThrownBy(() -> ClusterStatus.fetchStatus(admin))
-                        .hasMessageContaining("differ in their cluster_id");
-                cluster.killNode("b1");
-                Files.delete(cluster.getMarkerFile("b1"));
-
-                runShell("sed -i s/outdated.toml/cluster.toml/ b1/node.toml && rm -r b1/data");
-                cluster.startNodes(false);
-                assertThat(readEventsAndCheckBalances(client)).containsAll(readLines("committed.txt"));
-            }
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "L70: two sites that have missed a rollback are identical to a cluster whose third site is down",
-            withExceptions = AssertionError.class)
-    void servesNoAbandonedDataFromTwoSitesThatMissedARollback() throws Exception {
-        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            lock.lock();
-            extractArchive(3);
-            runShell("mkdir copies abandoned && cp -r --parents ?0/data copies && cp cluster.toml outdated.toml");
-            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
-                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
-                client.putItem(put -> put.tableName("accounts").item(Map.of("id", fromS("abandoned"))));
-                cluster.stop();
-                runShell("cp -a --parents [ab]0 abandoned && rm -r ?0/data && cp -r copies/?0 .");
-                rollBackCluster();
-                runShell("rm -r [ab]0 && mv abandoned/?0 . && sed -i s/cluster.toml/outdated.toml/ [ab]0/node.toml");
-                List.of("a0", "b0").forEach(cluster::startNode);
-
-                // A read before their first election fails in either case.
-                for (long endNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1); System.nanoTime() < endNanos; ) {
-                    assertThatThrownBy(() -> readAccount(client, "abandoned")).isInstanceOf(SdkException.class);
-                }
-            }
-        }
-    }
-
     @Test
     void acceptsAnAddedNodeAfterARestoreFromACopyWithoutARollback() throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -269,7 +140,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {3, 4, 5})
     void keepsThePlainWriteRecordsRevocationsAndMapOfFormat3(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
@@ -279,8 +150,8 @@ class UpgradeTest {
                 try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
                         AdminClient admin = new AdminClient(cluster.getClusterFile());
                         DynamoDbClient client = createClient(cluster.getClusterFile())) {
-                    assertThat(resendIncrement(client, "in-store")).isEqualTo(fromN("1"));
-                    assertThat(resendIncrement(client, "in-log")).isEqualTo(fromN("2"));
+                    assertThat(resendIncrement(client, "counters", "in-store")).isEqualTo(fromN("1"));
+                    assertThat(resendIncrement(client, "counters", "in-log")).isEqualTo(fromN("2"));
                     assertThat(client.scanPaginator(
                                             scan -> scan.tableName("counters").consistentRead(true))
                                     .items())
@@ -299,12 +170,13 @@ class UpgradeTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
     @Timeout(300)
-    void keepsTheIndexStreamPositionAndArchiveOfFormat4() throws Exception {
+    void keepsTheIndexStreamPositionAndArchive(int dataFormat) throws Exception {
         try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
-            extractArchive(4);
+            extractArchive(dataFormat);
             try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
                     DynamoDbClient client = createClient(cluster.getClusterFile())) {
                 assertItemsAndTokens(client);
@@ -340,13 +212,94 @@ class UpgradeTest {
         }
     }
 
+    /** At cluster version 4, a split closed its stream shard, and no index of the records' wall times was stored. */
+    @Test
+    void keepsTheStreamLineageAndWallTimesOfFormat4() throws Exception {
+        try (FileChannel lock = FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            extractArchive(4);
+            try (LocalCluster cluster = LocalCluster.start(directory, LocalClusterOptions.DEFAULT);
+                    AdminClient admin = new AdminClient(cluster.getClusterFile());
+                    DynamoDbClient client = createClient(cluster.getClusterFile())) {
+                var stream = new StreamApi(
+                        admin,
+                        client.describeTable(table -> table.tableName("events"))
+                                .table()
+                                .latestStreamArn());
+                List<JsonNode> shards = stream.listShards();
+                runCommand("shard split --cluster=cluster.json 1");
+                waitForStatus(admin, status -> status.placement().ranges().size() == 10);
+                assertItemsAndTokens(client);
+                for (int index = 0; index < MEMBER_COUNT; index++) {
+                    client.transactWriteItems(createPurchase("member-" + index, "new-" + index, 1));
+                }
+
+                assertThat(stream.listShards())
+                        .isEqualTo(shards)
+                        .filteredOn(shard -> shard.has("ParentShardId"))
+                        .hasSize(2);
+                List<String> events = new ArrayList<>();
+                for (JsonNode shard : shards) {
+                    List<JsonNode> records = stream.readRecords(shard, "TRIM_HORIZON", Map.of());
+                    records.forEach(record -> events.add(formatEvent(record)));
+                    ToLongFunction<JsonNode> getSeconds =
+                            record -> record.requiredAt("/dynamodb/ApproximateCreationDateTime")
+                                    .asLong();
+                    records.stream()
+                            .mapToLong(getSeconds)
+                            .distinct()
+                            .forEach(seconds -> assertThat(
+                                            stream.readRecords(shard, "AT_TIMESTAMP", Map.of("Timestamp", seconds)))
+                                    .isEqualTo(records.stream()
+                                            .dropWhile(record -> getSeconds.applyAsLong(record) < seconds)
+                                            .toList()));
+                }
+                assertThat(events).containsExactlyInAnyOrderElementsOf(readEventsAndCheckBalances(client));
+            }
+        }
+    }
+
+    private record StreamApi(AdminClient admin, String arn) {
+        List<JsonNode> listShards() {
+            return admin.callCluster("DescribeStream", Map.of("StreamArn", arn))
+                    .requiredAt("/StreamDescription/Shards")
+                    .valueStream()
+                    .toList();
+        }
+
+        JsonNode createIterator(JsonNode shard, String type, Map<String, ?> position) {
+            Map<String, Object> request = new HashMap<>(position);
+            request.putAll(Map.of("StreamArn", arn, "ShardId", shard.required("ShardId"), "ShardIteratorType", type));
+            return admin.callCluster("GetShardIterator", request).required("ShardIterator");
+        }
+
+        JsonNode readPage(JsonNode iterator) {
+            return admin.callCluster("GetRecords", Map.of("ShardIterator", iterator));
+        }
+
+        List<JsonNode> readRecords(JsonNode shard, String type, Map<String, ?> position) {
+            List<JsonNode> records = new ArrayList<>();
+            JsonNode page = readPage(createIterator(shard, type, position));
+            page.required("Records").forEach(records::add);
+            while (page.required("HasMoreRecords").asBoolean()) {
+                page = readPage(page.required("NextShardIterator"));
+                page.required("Records").forEach(records::add);
+            }
+            return records;
+        }
+    }
+
+    private static String formatEvent(JsonNode record) {
+        return record.at("/dynamodb/Keys/id/S").asString() + " "
+                + record.at("/dynamodb/Keys/event/S").asString();
+    }
+
     /** Returns a "member token" line for each record in the output of {@code stream read}. */
     private static List<String> parseEvents(String output) {
         return output.lines()
                 .flatMap(line ->
                         JsonMapper.shared().readTree(line).path("records").valueStream())
-                .map(record -> record.at("/dynamodb/Keys/id/S").asString() + " "
-                        + record.at("/dynamodb/Keys/event/S").asString())
+                .map(UpgradeTest::formatEvent)
                 .toList();
     }
 
@@ -398,8 +351,8 @@ class UpgradeTest {
 
     /** Returns the counter's value in the response to a retry of the call {@code callId}. */
     @SuppressWarnings("deprecation") // Only a signer runs after the SDK has set these headers.
-    private static AttributeValue resendIncrement(DynamoDbClient client, String callId) {
-        return client.updateItem(update -> update.tableName("counters")
+    private static AttributeValue resendIncrement(DynamoDbClient client, String tableName, String callId) {
+        return client.updateItem(update -> update.tableName(tableName)
                         .key(Map.of("id", fromS("plain")))
                         .updateExpression("ADD n :one")
                         .expressionAttributeValues(Map.of(":one", fromN("1")))
@@ -413,19 +366,6 @@ class UpgradeTest {
                                         attributes))))
                 .attributes()
                 .get("n");
-    }
-
-    private void rollBackCluster() {
-        assertThat(Main.createCommandLine().execute("cluster", "rollback", "--dir=" + directory))
-                .isZero();
-    }
-
-    private void startAndAssertStatus(Predicate<ClusterStatus> isExpected) throws Exception {
-        try (LocalCluster cluster = LocalCluster.open(directory);
-                AdminClient client = new AdminClient(cluster.getClusterFile())) {
-            cluster.getClusterFile().nodes().forEach(node -> cluster.launchNode(node.name(), false));
-            waitForStatus(client, isExpected);
-        }
     }
 
     private static void waitForStatus(AdminClient client, Predicate<ClusterStatus> isExpected)
@@ -448,6 +388,7 @@ class UpgradeTest {
             try (DynamoDbClient client = createClient(cluster.getClusterFile())) {
                 assertThat(readEventsAndCheckBalances(client)).containsAll(readLines("committed.txt"));
                 assertItemsAndTokens(client);
+                assertRetryUnderAnotherKeyAppliesOnce(cluster.getClusterFile(), client);
             }
             cluster.stop();
             cluster.startNodes(false);
@@ -463,6 +404,21 @@ class UpgradeTest {
                         .isTrue();
                 assertThatThrownBy(() -> client.transactWriteItems(createPurchase("member-0", "member-0-0", 2)))
                         .isInstanceOf(IdempotentParameterMismatchException.class);
+            }
+        }
+    }
+
+    /** At cluster version 4, such a retry applied again. The upgrade is not finalized. */
+    private static void assertRetryUnderAnotherKeyAppliesOnce(ClusterFile file, DynamoDbClient client) {
+        try (AdminClient admin = new AdminClient(file)) {
+            assertThat(ClusterStatus.fetchStatus(admin).formatText()).contains("Cluster version: 5.");
+            JsonNode key = admin.callCluster("CreateAccessKey", Map.of("Rights", List.of("all")));
+            try (DynamoDbClient otherClient = createClient(
+                    file,
+                    key.required("AccessKeyId").asString(),
+                    key.required("SecretAccessKey").asString())) {
+                assertThat(resendIncrement(client, "accounts", "rotated")).isEqualTo(fromN("1"));
+                assertThat(resendIncrement(otherClient, "accounts", "rotated")).isEqualTo(fromN("1"));
             }
         }
     }
@@ -582,11 +538,14 @@ class UpgradeTest {
     }
 
     private static DynamoDbClient createClient(ClusterFile file) {
+        return createClient(file, file.accessKeyId(), file.secretAccessKey());
+    }
+
+    private static DynamoDbClient createClient(ClusterFile file, String keyId, String secret) {
         return DynamoDbClient.builder()
                 .endpointOverride(URI.create(file.getNode("a0").endpoint()))
                 .region(Region.of(file.region()))
-                .credentialsProvider(StaticCredentialsProvider.create(
-                        AwsBasicCredentials.create(file.accessKeyId(), file.secretAccessKey())))
+                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(keyId, secret)))
                 .build();
     }
 

@@ -16,7 +16,6 @@ import wold.tools.command.DemoCommand;
 import wold.tools.command.DeployCommand;
 import wold.tools.command.DevCommand;
 import wold.tools.command.KeyCommand;
-import wold.tools.command.RollbackCommand;
 import wold.tools.command.ServerCommand;
 import wold.tools.command.SettingCommand;
 import wold.tools.command.ShardCommand;
@@ -49,7 +48,6 @@ public final class Main {
             ClusterCommand.class,
             ServerCommand.class,
             DeployCommand.class,
-            RollbackCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             BenchCommand.class,

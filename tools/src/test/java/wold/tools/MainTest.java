@@ -27,7 +27,9 @@ class MainTest {
     void changelogHasThisReleaseAndLinksToTheUpgradeProcedure() {
         assertThat(Path.of("../CHANGELOG.md"))
                 .content()
-                .contains("## " + Versions.RELEASE, "docs/operators/upgrades.md#upgrading-from-030-or-earlier");
-        assertThat(Path.of("../docs/operators/upgrades.md")).content().contains("# Upgrading from 0.3.0 or earlier\n");
+                .contains("## " + Versions.RELEASE, "docs/operators/upgrades.md#upgrading-from-an-earlier-release");
+        assertThat(Path.of("../docs/operators/upgrades.md"))
+                .content()
+                .contains("# Upgrading from an earlier release\n");
     }
 }

@@ -1,17 +1,16 @@
 package wold.node.admin;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import wold.storage.KeyRotation;
 
 /**
  * The response of {@code DescribeEncryption}: a node's keys, and what else can hold plaintext or a deleted item.
  *
- * @param diskIdentity changes if the disk was emptied or may be an old copy; null before release 0.5.0
+ * @param diskIdentity changes if the disk was emptied or may be an old copy
  */
 public record EncryptionReport(
         int nodeId,
-        @Nullable Long diskIdentity,
+        long diskIdentity,
         KeyRotation.Status keys,
         int quarantinedStateCount,
         List<String> deletedTables,
@@ -21,7 +20,7 @@ public record EncryptionReport(
     /**
      * The replica has applied the entries through {@code finishedIndex}, and keeps none of their attempts and votes.
      *
-     * @param isOutdated whether it gets no further entries, because it was moved or predates a recovery; null before release 0.5.0
+     * @param isOutdated whether it gets no further entries, because it was moved or predates a recovery
      */
     public record Replica(
             int shard,
@@ -29,5 +28,5 @@ public record EncryptionReport(
             long finishedIndex,
             long tokenOutcomeCount,
             boolean hasBackupSnapshot,
-            @Nullable Boolean isOutdated) {}
+            boolean isOutdated) {}
 }

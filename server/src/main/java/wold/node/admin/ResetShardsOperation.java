@@ -69,7 +69,6 @@ public final class ResetShardsOperation implements GatewayExtensions.AdminOperat
                 .writer()
                 .with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
                 .writeValueAsBytes(
-                        // Release 0.4.0 verifies the form without rowCopies.
                         rowCopies == null
                                 ? Arrays.asList("ResetShards", requesterKeyId, orders, mapReset)
                                 : Arrays.asList("ResetShards", requesterKeyId, orders, mapReset, rowCopies));

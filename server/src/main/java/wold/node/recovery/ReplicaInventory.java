@@ -6,13 +6,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import wold.item.ShardSplit;
 import wold.metadata.ClusterMap;
 import wold.node.NodeStatus;
@@ -32,7 +30,6 @@ import wold.runtime.Generations;
  * @param removedIds the nodes that have left the cluster
  * @param copyingShards the children that their empty replicas may found
  * @param survivingMapVersion the version of that newest map
- * @param splits null before cluster version 5
  * @param hasQuarantinedState whether the data directory has a damaged state, which no recovery reads
  */
 public record ReplicaInventory(
@@ -45,16 +42,9 @@ public record ReplicaInventory(
         List<Integer> removedIds,
         List<Replica> replicas,
         List<Integer> copyingShards,
-        Long survivingMapVersion,
-        @Nullable Splits splits,
-        Boolean hasQuarantinedState) {
-    public ReplicaInventory {
-        // Releases before 0.4.0 omit it.
-        copyingShards = Objects.requireNonNullElse(copyingShards, List.of());
-        // Releases before 0.5.0 omit these.
-        hasQuarantinedState = Objects.requireNonNullElse(hasQuarantinedState, false);
-        survivingMapVersion = Objects.requireNonNullElse(survivingMapVersion, mapVersion);
-    }
+        long survivingMapVersion,
+        Splits splits,
+        boolean hasQuarantinedState) {
 
     /**
      * The state of the splits.
@@ -67,7 +57,7 @@ public record ReplicaInventory(
     /**
      * The components are those of {@code ReplicaStatus}.
      *
-     * @param weightByVoterId the replica's configuration; empty for a node before release 0.5.0, and for a replica that is not loaded
+     * @param weightByVoterId the replica's configuration; empty for a replica that is not loaded
      */
     public record Replica(
             int nodeId,
@@ -79,9 +69,6 @@ public record ReplicaInventory(
             boolean incomplete,
             WaitReason waitReason,
             Map<Integer, Integer> weightByVoterId) {
-        public Replica {
-            weightByVoterId = Objects.requireNonNullElse(weightByVoterId, Map.of());
-        }
 
         static Replica createFrom(int nodeId, ReplicaStatus status, WaitReason waitReason) {
             return new Replica(
@@ -102,10 +89,7 @@ public record ReplicaInventory(
     /** Includes the replicas of the shards that the node's map lacks. */
     Stream<Replica> streamAllReplicas() {
         return Stream.concat(
-                replicas.stream(),
-                splits == null
-                        ? Stream.empty()
-                        : splits.ranges.stream().flatMap(range -> Stream.ofNullable(range.unlistedReplica())));
+                replicas.stream(), splits.ranges.stream().flatMap(range -> Stream.ofNullable(range.unlistedReplica())));
     }
 
     /** Returns whether the node's map has the groups through {@code shard}, and no replica is loading. */

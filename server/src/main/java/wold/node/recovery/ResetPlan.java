@@ -107,21 +107,17 @@ public record ResetPlan(
                 shard -> mapReset.votersByShard().getOrDefault(shard, votersByShard.get(shard));
         BiConsumer<Integer, List<Integer>> addShard = (shard, voters) ->
                 plan.addShard(shard, voters, replicasByShard.getOrDefault(shard, List.of()), unansweredIds, generation);
-        SplitRecovery splits = newest.splits() == null ? null : new SplitRecovery(newest, inventories);
+        var splits = new SplitRecovery(newest, inventories);
         for (int shard = 0; shard < votersByShard.size(); shard++) {
             boolean isEmptyCopy = newest.copyingShards().contains(shard)
                     && replicasByShard.getOrDefault(shard, List.of()).stream()
                             .allMatch(replica -> replica.lastIndex() == 0);
             // The child can have served in a lost map, so it needs a new generation too.
-            if (isEmptyCopy && (splits == null || !plan.hasOrder(plan.metadataShard))) {
+            if (isEmptyCopy && !plan.hasOrder(plan.metadataShard)) {
                 // It elects a leader once the map is readable, or its split is abandoned.
                 continue;
             }
             addShard.accept(shard, getVoters.apply(shard));
-        }
-        if (splits == null) {
-            plan.emptyShards.removeAll(newest.copyingShards());
-            return plan;
         }
 
         if (plan.hasOrder(plan.metadataShard)) {

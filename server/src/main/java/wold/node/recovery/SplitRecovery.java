@@ -49,9 +49,8 @@ final class SplitRecovery {
     private final int mapGroupCount;
     private final int mapGeneration;
 
-    /** {@code newest} must have its splits. */
     SplitRecovery(ReplicaInventory newest, List<ReplicaInventory> inventories) {
-        ReplicaInventory.Splits splits = Objects.requireNonNull(newest.splits());
+        ReplicaInventory.Splits splits = newest.splits();
         splits.mapSplits().forEach(split -> splitByChild.put(split.child(), split));
         splits.startHashByShard().forEach((shard, startHash) -> shardByStartHash.put(startHash, shard));
         mapGroupCount = newest.votersByShard().size();
@@ -61,9 +60,8 @@ final class SplitRecovery {
 
     private void addReplicas(ReplicaInventory inventory) {
         Map<Integer, ReplicaRange> ranges = new HashMap<>();
-        if (inventory.splits() != null) {
-            inventory.splits().ranges().forEach(range -> ranges.put(range.shard(), range));
-        }
+
+        inventory.splits().ranges().forEach(range -> ranges.put(range.shard(), range));
         Comparator<Replica> order = Comparator.comparing(Replica::serving).thenComparing(ResetPlan.LOG_ORDER);
         for (Replica replica : inventory.streamAllReplicas().toList()) {
             int shard = replica.shard();

@@ -30,7 +30,7 @@ public final class ClusterIdFile {
     /** Runs after the disk has been formatted, and before any replica uses it. */
     public static void writeClusterId(Disk disk, String clusterId) {
         if (readClusterId(disk) == null) {
-            replaceClusterId(disk, clusterId);
+            EnvelopeFile.writeBody(disk, NAME, Envelope.begin(VERSION).writeBytes(clusterId.getBytes(UTF_8)));
         } else {
             // The process that wrote it may have crashed before its sync.
             try (Disk.File file = disk.openFile(NAME)) {
@@ -39,12 +39,8 @@ public final class ClusterIdFile {
         }
     }
 
-    public static void replaceClusterId(Disk disk, String clusterId) {
-        EnvelopeFile.writeBody(disk, NAME, Envelope.begin(VERSION).writeBytes(clusterId.getBytes(UTF_8)));
-    }
-
     /** Returns null if the file is missing or damaged. */
-    public static @Nullable String readClusterId(Disk disk) {
+    private static @Nullable String readClusterId(Disk disk) {
         ByteReader body = EnvelopeFile.readBody(disk, NAME, VERSION, MAX_BYTES);
         return body == null ? null : new String(body.readBytes(), UTF_8);
     }

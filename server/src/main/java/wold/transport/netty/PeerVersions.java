@@ -64,7 +64,7 @@ public final class PeerVersions {
                         otherName,
                         isTooOld
                                 ? "a finalized upgrade cannot be rolled back"
-                                : "see docs/operators/upgrades.md for the supported steps");
+                                : "start the previous release again and run `wold cluster finalize`, or upgrade with all nodes stopped; see docs/operators/upgrades.md");
     }
 
     void recordConflict(int nodeId, String conflict) {

@@ -13,6 +13,8 @@ import wold.runtime.Generations;
 
 /** Nodes 1 to 3 hold the only shard and are stopped. The map has reassigned it to nodes 4 to 6, but no move could run. */
 class ResetPlanTest {
+    private static final ReplicaInventory.Splits ONE_RANGE =
+            new ReplicaInventory.Splits(List.of(), Map.of(0, 0L), List.of());
     private static final List<Integer> RUNNING_IDS = List.of(4, 5, 6);
 
     @Test
@@ -71,7 +73,7 @@ class ResetPlanTest {
                                 List.of(replica),
                                 List.of(),
                                 1L,
-                                null,
+                                ONE_RANGE,
                                 false))
                         .toList(),
                 createMembers(RUNNING_IDS),
@@ -98,7 +100,7 @@ class ResetPlanTest {
                         List.of(),
                         List.of(),
                         1L,
-                        null,
+                        ONE_RANGE,
                         false))
                 .toList();
     }

@@ -48,10 +48,10 @@ class EncryptionApiTest {
 
     @Test
     void reportsAnotherIdentityForAnEmptiedDisk() {
-        Long identity = createReport(machine).diskIdentity();
+        long identity = createReport(machine).diskIdentity();
         machine.killProcess(MILLISECOND);
         scenario.scheduler.runFor(5 * SECOND);
-        assertThat(createReport(machine).diskIdentity()).isNotNull().isEqualTo(identity);
+        assertThat(createReport(machine).diskIdentity()).isEqualTo(identity);
 
         var _ = machine.unmountDisk(true, MILLISECOND);
         scenario.scheduler.runFor(5 * SECOND);

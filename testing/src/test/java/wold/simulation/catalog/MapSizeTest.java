@@ -12,20 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
-import wold.expression.ExpressionCompiler;
-import wold.expression.WriteAction;
 import wold.item.ConflictMode;
-import wold.item.KeyLayout;
-import wold.item.KeySchema;
 import wold.item.TableDefinition;
 import wold.metadata.ClusterMap;
 import wold.metadata.ClusterMapCodec;
 import wold.metadata.DeletedTables;
-import wold.metadata.distribution.MetadataClient;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
-import wold.transaction.protocol.ItemChange;
-import wold.transaction.protocol.Operation;
 
 class MapSizeTest {
     private static final String LIMIT_EXCEEDED = "LimitExceededException";
@@ -70,7 +63,7 @@ class MapSizeTest {
                 .withMinNextTableId(map.nextTableId() + entries.size())
                 .withVersion(map.version() + 1);
         assertThat(ClusterMapCodec.encode(map).length).isGreaterThan(4 << 20);
-        writeMap(map);
+        StoredMaps.writeMap(scenario, map);
 
         List<String> tableIds = listDeletedIds();
         assertThat(tableIds).hasSize(entries.size());
@@ -132,19 +125,5 @@ class MapSizeTest {
                 .getNodeLoop()
                 .getMembership()
                 .getMap();
-    }
-
-    private void writeMap(ClusterMap map) {
-        var key = new TableDefinition.KeyAttribute("id", TableDefinition.KeyType.S);
-        var schema = new KeySchema(new TableDefinition(
-                KeyLayout.METADATA_TABLE_ID, "metadata", key, null, 0, true, null, false, ConflictMode.EXCLUSIVE));
-        ItemChange change = MetadataClient.createReplacement(map);
-        var operation = new Operation(
-                change.key(), new ExpressionCompiler().compileWrite(schema, WriteAction.createPut(change.value())));
-        scenario.cluster.connectClient(
-                0,
-                Scenario.selectSite(Scenario.SITE_A),
-                loop -> loop.getNodeLoop().getDatabase().writeItem(null, operation, _ -> {}));
-        scenario.scheduler.runFor(3 * SECOND);
     }
 }

@@ -9,11 +9,16 @@ import static wold.simulation.stream.StreamedTable.listRecords;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.item.ShardRanges;
+import wold.item.StreamDefinition;
+import wold.metadata.ClusterMap;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedApi;
 import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.simulation.catalog.StoredMaps;
 import wold.simulation.fault.SplitDriver;
 
 class StreamSplitTest {
@@ -155,6 +160,84 @@ class StreamSplitTest {
         List<String> keys = table.putItems("key-", 8);
 
         assertThat(table.readKeys(iterator)).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void keepsTheLineageFromBeforeVersion5() {
+        createTable();
+        List<String> keys = new ArrayList<>(table.putItems("first-", 6));
+        splitAsVersion4();
+        keys.addAll(table.putItems("second-", 10));
+        List<JsonNode> shards = table.listShards();
+        List<JsonNode> records = readAllShards(shards);
+
+        table.splitShard(0);
+        table.splitShard(2);
+        keys.addAll(table.putItems("third-", 16));
+
+        assertThat(table.listShards()).hasSize(3).isEqualTo(shards);
+        assertThat(readAllShards(shards))
+                .containsSubsequence(records)
+                .map(record -> record.at("/dynamodb/Keys/k/S").asString())
+                .containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    /** A record of 250 KB fills a read, so that the first record after the split is unread. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250_000})
+    void endsAClosedParentWithAnEmptyPage(int textLength) {
+        createTable();
+        table.putItem("a", "x".repeat(textLength));
+        table.putItem("b", "x".repeat(textLength));
+        splitAsVersion4();
+        table.putItems("later-", 8);
+        JsonNode parent = table.listShards().getFirst();
+
+        List<JsonNode> pages = table.readPages(table.createIterator(parent, "'TRIM_HORIZON'"), 1);
+        assertThat(pages).hasSize(2);
+        assertThat(listKeys(pages)).containsExactly("a", "b");
+        for (String iterator : List.of(getNextIterator(pages), table.createIterator(parent, "'LATEST'"))) {
+            JsonNode page = table.readPage(iterator, 1000);
+            assertThat(page.required("Records")).isEmpty();
+            assertThat(page.has("NextShardIterator")).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void hasARecordAtTheEndingSequenceNumberOfAClosedParent(int laterItemCount) {
+        createTable();
+        List<String> keys = table.putItems("key-", 2);
+        splitAsVersion4();
+        table.putItems("later-", laterItemCount);
+        JsonNode parent = table.listShards().getFirst();
+
+        assertThat(table.readKeys(table.createIterator(
+                        parent,
+                        "'AT_SEQUENCE_NUMBER','SequenceNumber':"
+                                + parent.at("/SequenceNumberRange/EndingSequenceNumber"))))
+                .containsExactly(keys.getLast());
+    }
+
+    /** Leaves the map as a split at cluster version 4 did. */
+    private void splitAsVersion4() {
+        table.splitShard(0);
+        ClusterMap map = scenario.cluster
+                .listLoops()
+                .getFirst()
+                .getNodeLoop()
+                .getMembership()
+                .getMap();
+        StreamDefinition stream = map.streams().entries().getFirst().withLayout(StreamDefinition.Layout.UNBOUNDED);
+        StoredMaps.writeMap(
+                scenario, map.withStreams(map.streams().withStream(stream)).withVersion(map.version() + 1));
+    }
+
+    private List<JsonNode> readAllShards(List<JsonNode> shards) {
+        return shards.stream()
+                .flatMap(shard ->
+                        listRecords(table.readPages(table.createIterator(shard, "'TRIM_HORIZON'"), 3)).stream())
+                .toList();
     }
 
     private void createTable() {

@@ -265,7 +265,7 @@ class BackupRestoreTest extends BackupTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4})
     void restoresABackupOfAnEarlierReleaseExceptItsIncompleteTable(int archiveNumber) throws Exception {
         String tableName = "released" + archiveNumber;
         assertThat(new ProcessBuilder(

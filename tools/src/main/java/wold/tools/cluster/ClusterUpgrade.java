@@ -8,6 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import wold.node.monitoring.NodeVersions;
+import wold.runtime.Versions;
 
 /** The state of a rolling upgrade, and the step that makes it permanent. */
 public record ClusterUpgrade(ClusterStatus status) {
@@ -40,6 +41,16 @@ public record ClusterUpgrade(ClusterStatus status) {
                     + ClusterStatus.fetchStatus(client).formatText());
         }
         return "Finalized cluster version " + version + ".";
+    }
+
+    /** Throws if a node of this release could not connect to the running ones. */
+    public static void requireSupportedVersion(ClusterStatus status) {
+        int activeVersion = new ClusterUpgrade(status).getHighest(NodeVersions::activeVersion);
+        if (activeVersion > 0 && activeVersion < Versions.SUPPORTED.min()) {
+            throw new CommandException(
+                    "restarting nothing, because the cluster has version %d, and wold %s runs beside other releases only at version %d. First run `wold cluster finalize`"
+                            .formatted(activeVersion, Versions.RELEASE, Versions.SUPPORTED.min()));
+        }
     }
 
     /** The cluster refuses until a node that has just started has reported its release. */

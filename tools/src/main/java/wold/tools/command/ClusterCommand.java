@@ -16,7 +16,6 @@ import wold.tools.cluster.ClusterBootstrap;
 import wold.tools.cluster.ClusterDirectory;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.ClusterFileOption;
-import wold.tools.cluster.ClusterRollback;
 import wold.tools.cluster.ClusterStatus;
 import wold.tools.cluster.ClusterUpgrade;
 import wold.tools.cluster.CommandException;
@@ -128,6 +127,7 @@ public final class ClusterCommand {
         }
         var cluster = new ClusterDirectory(directory.path);
         try (AdminClient client = new AdminClient(cluster.readClusterFile())) {
+            ClusterUpgrade.requireSupportedVersion(ClusterStatus.fetchStatus(client));
             new RollingRestart(cluster, client, Duration.ofSeconds(timeoutSeconds))
                     .restartNodes(batchPercent, System.out::println);
         }
@@ -205,21 +205,6 @@ public final class ClusterCommand {
         var options = new DisasterRecovery.Options(
                 acceptsDataLoss, Objects.requireNonNullElse(keyIds, List.of()), skipsTokenWait);
         return DisasterRecovery.recoverCluster(new ClusterDirectory(directory.path), options, Thread::sleep);
-    }
-
-    @Command(
-            name = "rollback",
-            description = "Give the stopped cluster a new cluster_id, to return to copies of release 0.3.0 or earlier.")
-    void rollBackCluster(
-            @Mixin DirectoryOption directory,
-            @Option(
-                            names = "--powered-off",
-                            paramLabel = "NAME",
-                            description = "A node whose host does not answer because it is off. Repeatable.")
-                    @Nullable
-                    List<String> poweredOffNames) {
-        System.out.println(new ClusterRollback(new ClusterDirectory(directory.path))
-                .rollBackCluster(Objects.requireNonNullElse(poweredOffNames, List.of())));
     }
 
     @Command(

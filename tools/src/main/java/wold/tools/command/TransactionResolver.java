@@ -67,9 +67,7 @@ final class TransactionResolver {
     private void requireNoDeletedTable(@Nullable String nameOrArn) {
         for (JsonNode table : api.apply("ListDeletedTables", Map.of()).path("DeletedTables")) {
             String name = table.required("TableName").asString();
-            // A node of release 0.4.0 omits KeySchema.
-            if ((nameOrArn == null || name.equals(TableNames.extractName(nameOrArn)))
-                    && (!table.has("KeySchema") || hasIdempotencyKey(table))) {
+            if ((nameOrArn == null || name.equals(TableNames.extractName(nameOrArn))) && hasIdempotencyKey(table)) {
                 throw new CommandException(
                         "the outcome of id=%s is unknown: it may have committed in the deleted table=%s with TableId=%s, or apply after an undeletion. Undelete or purge that table, or select --token or another --idempotency-table"
                                 .formatted(id, name, table.required("TableId").asString()));

@@ -129,7 +129,7 @@ final class ClusterKeys implements AutoCloseable {
     static String describeUnfinishedReplicas(
             List<EncryptionReport.Replica> replicas, Map<Integer, Long> lastIndexByShard) {
         List<Integer> outdatedShards = replicas.stream()
-                .filter(replica -> Boolean.TRUE.equals(replica.isOutdated()))
+                .filter(EncryptionReport.Replica::isOutdated)
                 .map(EncryptionReport.Replica::shard)
                 .toList();
         if (!outdatedShards.isEmpty()) {
@@ -158,10 +158,6 @@ final class ClusterKeys implements AutoCloseable {
                     .keys()
                     .nextKeyVersion();
             EncryptionReport report = fetchReport(node);
-            // Release 0.4.0 reports no diskIdentity, but an emptied disk lowers the version after a first rotation.
-            if (report.keys().nextKeyVersion() < version) {
-                throw new MembersChangedException();
-            }
             if (report.keys().nextKeyVersion() == version) {
                 client.sendOperation(node, "RotateDataKey", Map.of("MinKeyVersion", version), Object.class);
             }
@@ -193,7 +189,7 @@ final class ClusterKeys implements AutoCloseable {
                     "endpoint=" + node.endpoint() + " reaches nodeId=" + report.nodeId() + ", expected " + node.id());
         }
         EncryptionReport previous = reportByName.put(node.name(), report);
-        if (previous != null && !Objects.equals(previous.diskIdentity(), report.diskIdentity())) {
+        if (previous != null && previous.diskIdentity() != report.diskIdentity()) {
             throw new MembersChangedException();
         }
         return report;

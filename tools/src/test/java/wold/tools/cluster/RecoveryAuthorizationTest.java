@@ -10,10 +10,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import wold.node.config.NodeConfig;
 import wold.node.recovery.ReplicaInventory;
@@ -23,8 +21,6 @@ import wold.placement.MapReset;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
-import wold.transaction.replica.AttemptRecords;
-import wold.transaction.replica.LostEntries;
 
 /** The keys that may order a recovery, and those that survive it. */
 class RecoveryAuthorizationTest extends RecoveryClusterFixture {
@@ -109,21 +105,6 @@ class RecoveryAuthorizationTest extends RecoveryClusterFixture {
         request.put("RowCopies", List.of(new RowCopy(2, 1, donor)));
         assertThatThrownBy(() -> client.callCluster("ResetShards", request))
                 .hasMessageContaining("needs the Signature");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the command of 0.4.0 does not sign ScanAttempts, and no quorum can confirm its key",
-            withExceptions = IOException.class)
-    void answersTheScanAttemptsOfRelease040WithoutTheMetadataGroup() throws IOException {
-        Stream.of("a0", "b0").forEach(cluster::killNode);
-
-        assertThat(client.sendOperation(
-                        cluster.getClusterFile().nodes().getLast(),
-                        "ScanAttempts",
-                        Map.of("Shards", List.of(0), "Attempts", List.of(), "LostEntries", new LostEntries(Map.of())),
-                        AttemptRecords[].class))
-                .hasSize(1);
     }
 
     @Test

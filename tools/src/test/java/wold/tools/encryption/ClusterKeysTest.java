@@ -50,7 +50,8 @@ class ClusterKeysTest {
                 rewrittenVersion.set(1);
             }
             int version = reportCount.incrementAndGet() <= 2 ? 4 : rewrittenVersion.get();
-            return formatReport(nodeId, version + 1, version);
+            return formatReport(nodeId, version + 1, version)
+                    .replace("'DiskIdentity':100", "'DiskIdentity':" + (reportCount.get() <= 2 ? 100 : 200));
         });
 
         assertThat(rewrittenVersion).hasValue(1);
@@ -71,8 +72,8 @@ class ClusterKeysTest {
             int version = 1 + reportCountsAtRotation.size();
             return formatReport(nodeId, version + 1, version)
                     .replace(
-                            "'Replicas':[]",
-                            "'DiskIdentity':%d,'Replicas':[{'Shard':0,'LastIndex':9,'FinishedIndex':%d,'TokenOutcomeCount':0,'HasBackupSnapshot':false}]"
+                            "'DiskIdentity':100,'Replicas':[]",
+                            "'DiskIdentity':%d,'Replicas':[{'Shard':0,'LastIndex':9,'FinishedIndex':%d,'TokenOutcomeCount':0,'HasBackupSnapshot':false,'IsOutdated':false}]"
                                     .formatted(count <= 2 ? 100 : 200, count <= 2 || count > 5 ? 9 : -1));
         });
 
@@ -86,7 +87,7 @@ class ClusterKeysTest {
 
     private static String formatReport(int nodeId, int nextVersion, int rewrittenVersion) {
         return """
-                {'NodeId':%d,'QuarantinedStateCount':0,'Replicas':[],'Keys':{'NextKeyVersion':%d,'RewrittenVersion':%d,'KeyVersion':0,
+                {'NodeId':%d,'QuarantinedStateCount':0,'DiskIdentity':100,'Replicas':[],'Keys':{'NextKeyVersion':%d,'RewrittenVersion':%d,'KeyVersion':0,
                 'OldestKeyVersion':0,'PurgeWallMillis':0,'HasPlaintext':false,'OutdatedFileCount':0,'IsDiskFull':false}}""".formatted(nodeId, nextVersion, rewrittenVersion);
     }
 
@@ -135,7 +136,7 @@ class ClusterKeysTest {
     @Test
     void namesTheOutdatedReplicasThatNoPurgeReaches() {
         var current = new Replica(0, 9, 9, 0, false, false);
-        var ofEarlierRelease = new Replica(1, 9, 9, 0, false, null);
+        var ofEarlierRelease = new Replica(1, 9, 9, 0, false, false);
         var outdated = new Replica(2, 9, 9, 0, false, true);
         Map<Integer, Long> lastIndexByShard = Map.of(0, 9L, 1, 9L, 2, 9L);
 
