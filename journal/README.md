@@ -89,6 +89,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [load-control](load-control.md): One queue at each leader, and one admission level by which gateways refuse.
 - [checkpoint-pacing](checkpoint-pacing.md): Why large items stopped all writes for seconds, and the pace that replaced that limit.
 - [restart](restart.md): The compiler, the warm-up and the audit after a restart of all nodes.
+- [aot-cache](aot-cache.md): JDK 25's AOT cache saves 3 s of about 29, and does not replace the shadow cluster.
 - [rolling-restarts](rolling-restarts.md): Which errors a rolling restart gave under load, and why.
 - [admission-policy](admission-policy.md): One class decides every refusal, for one enumeration of reasons.
 - [overload](overload.md): The concurrency limits and the first retry schedule, both since replaced.
