@@ -34,7 +34,12 @@ final class GlobalIndexModel {
         CHECK_OWNER_OF_PUT,
         CHECK_OWNER_OF_DELETE,
         RECORD_PLAIN_WRITE_AT_ITEM,
-        AWAIT_RUNNING_PLAIN_WRITE
+        AWAIT_RUNNING_PLAIN_WRITE,
+        // Rules of hot items.
+        FENCE_AT_RECORD_APPEND,
+        VALIDATE_PREDICTION_AT_EVALUATION,
+        RESOLVE_RECORDS_BEFORE_SCAN,
+        RECORD_HOLDS_RESOLVED_TIMESTAMP
     }
 
     private static final int ITEM_COUNT = 2;
@@ -55,6 +60,9 @@ final class GlobalIndexModel {
         int indexKey = random.nextInt(KEY_COUNT + 1);
         int projectedValue;
         Attempt mark;
+        /** The unprepared records, in log order. */
+        final List<Attempt> records = new ArrayList<>();
+
         boolean isFenced;
         long timestamp;
 
@@ -77,6 +85,7 @@ final class GlobalIndexModel {
     private static final class Attempt {
         Write write;
         boolean hasIndex;
+        boolean isHot;
         /** True for a put. */
         Map<EntryKey, Boolean> entries;
 
@@ -94,6 +103,7 @@ final class GlobalIndexModel {
     private final Set<Rule> rules;
     private final SplittableRandom random;
     private final boolean isUnique;
+    private final boolean hasHotItems;
     private final List<Item> items;
     private final List<Runnable> messages = new ArrayList<>();
     private final Map<EntryKey, Item> ownerByKey = new HashMap<>();
@@ -112,6 +122,7 @@ final class GlobalIndexModel {
         this.rules = rules;
         random = new SplittableRandom(seed);
         isUnique = random.nextBoolean();
+        hasHotItems = seed % 3 == 0;
         items = IntStream.range(0, ITEM_COUNT).mapToObj(Item::new).toList();
     }
 
@@ -169,7 +180,11 @@ final class GlobalIndexModel {
         attempt.entries = deriveEntries(attempt, random.nextInt(4) == 0 ? NO_KEY : write.item.indexKey);
         attempt.missingVoteCount = 1 + attempt.entries.size();
         write.runningCount++;
-        messages.add(() -> reportVote(attempt, voteOnItem(attempt)));
+        attempt.isHot = hasHotItems && random.nextInt(4) > 0;
+        if (!attempt.isHot) {
+            messages.add(() -> reportVote(attempt, voteOnItem(attempt)));
+        }
+        sendRecordIfDue(attempt);
         attempt.entries.forEach(
                 (key, isPut) -> messages.add(() -> reportVote(attempt, voteOnEntry(attempt, key, isPut))));
     }
@@ -191,16 +206,67 @@ final class GlobalIndexModel {
 
     private boolean voteOnItem(Attempt attempt) {
         Item item = attempt.write.item;
-        item.isFenced |= attempt.hasIndex && rules.contains(Rule.FENCE_AT_FIRST_WRITE);
-        if (item.mark != null
-                || (item.isFenced && !attempt.hasIndex && rules.contains(Rule.REFUSE_WRITES_WITHOUT_INDEX))
-                || (!attempt.entries.equals(deriveEntries(attempt, item.indexKey))
-                        && rules.contains(Rule.VALIDATE_PREDICTION))) {
+        if (!passIndexFence(attempt) || item.mark != null || !item.records.isEmpty() || !isPredictionValid(attempt)) {
             return false;
         }
+        assignTimestamp(attempt);
+        markItem(attempt);
+        return true;
+    }
+
+    private boolean passIndexFence(Attempt attempt) {
+        Item item = attempt.write.item;
+        item.isFenced |= attempt.hasIndex && rules.contains(Rule.FENCE_AT_FIRST_WRITE);
+        return !item.isFenced || attempt.hasIndex || !rules.contains(Rule.REFUSE_WRITES_WITHOUT_INDEX);
+    }
+
+    private boolean isPredictionValid(Attempt attempt) {
+        return attempt.entries.equals(deriveEntries(attempt, attempt.write.item.indexKey))
+                || !rules.contains(Rule.VALIDATE_PREDICTION);
+    }
+
+    private void assignTimestamp(Attempt attempt) {
+        attempt.itemTimestamp = ++attempt.write.item.timestamp;
+        attempt.commitTimestamp = Math.max(attempt.commitTimestamp, attempt.itemTimestamp);
+    }
+
+    private void sendRecordIfDue(Attempt attempt) {
+        if (attempt.isHot && attempt.missingVoteCount == 1) {
+            messages.add(() -> appendRecord(attempt));
+        }
+    }
+
+    private void appendRecord(Attempt attempt) {
+        Item item = attempt.write.item;
+        if (attempt.isRejected
+                || (item.mark != null && !item.mark.isHot)
+                || (!passIndexFence(attempt) && rules.contains(Rule.FENCE_AT_RECORD_APPEND))
+                || (!rules.contains(Rule.VALIDATE_PREDICTION_AT_EVALUATION) && !isPredictionValid(attempt))) {
+            reportVote(attempt, false);
+            return;
+        }
+        item.timestamp = Math.max(item.timestamp, attempt.commitTimestamp);
+        assignTimestamp(attempt);
+        item.records.add(attempt);
+        messages.add(() -> prepareRecord(item));
+    }
+
+    private void prepareRecord(Item item) {
+        if (item.mark != null) {
+            messages.add(() -> prepareRecord(item));
+            return;
+        }
+        Attempt attempt = item.records.removeFirst();
+        boolean isYes = isPredictionValid(attempt) || !rules.contains(Rule.VALIDATE_PREDICTION_AT_EVALUATION);
+        if (isYes) {
+            markItem(attempt);
+        }
+        reportVote(attempt, isYes);
+    }
+
+    private void markItem(Attempt attempt) {
+        Item item = attempt.write.item;
         item.mark = attempt;
-        attempt.itemTimestamp = ++item.timestamp;
-        attempt.commitTimestamp = Math.max(attempt.commitTimestamp, item.timestamp);
         attempt.resolutions.add(() -> {
             item.mark = null;
             if (!attempt.isRejected) {
@@ -209,7 +275,6 @@ final class GlobalIndexModel {
                 item.timestamp = Math.max(item.timestamp, attempt.commitTimestamp);
             }
         });
-        return true;
     }
 
     private boolean voteOnEntry(Attempt attempt, EntryKey key, boolean isPut) {
@@ -246,6 +311,7 @@ final class GlobalIndexModel {
     private void reportVote(Attempt attempt, boolean isYes) {
         attempt.isRejected |= !isYes;
         if (--attempt.missingVoteCount > 0) {
+            sendRecordIfDue(attempt);
             return;
         }
         Write write = attempt.write;
@@ -261,7 +327,9 @@ final class GlobalIndexModel {
 
     private void startBackfill(Item item) {
         item.isFenced = true;
-        boolean mustWait = item.mark != null && !item.mark.hasIndex && rules.contains(Rule.RESOLVE_VOTES_BEFORE_SCAN);
+        boolean mustWait = (item.mark != null && !item.mark.hasIndex && rules.contains(Rule.RESOLVE_VOTES_BEFORE_SCAN))
+                || (item.records.stream().anyMatch(attempt -> !attempt.hasIndex)
+                        && rules.contains(Rule.RESOLVE_RECORDS_BEFORE_SCAN));
         messages.add(mustWait ? () -> startBackfill(item) : () -> scanItem(item, null));
     }
 
@@ -271,7 +339,9 @@ final class GlobalIndexModel {
         item.timestamp = Math.max(item.timestamp, entryTimestamp);
         long timestamp = item.mark != null && rules.contains(Rule.SCAN_AT_RESOLVED_TIMESTAMP)
                 ? item.mark.itemTimestamp - 1
-                : item.timestamp;
+                : item.records.isEmpty() || !rules.contains(Rule.RECORD_HOLDS_RESOLVED_TIMESTAMP)
+                        ? item.timestamp
+                        : item.records.getFirst().itemTimestamp - 1;
         var projection = new Projection(item.indexKey, item.projectedValue);
         if (item.indexKey == NO_KEY
                 || (refusedProjection != null

@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,11 +27,23 @@ class ProtocolModelsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "TIMESTAMP_.*")
-    void findsAViolationWithoutATimestampRule(TransactionModel.Rule rule) {
+    @EnumSource(
+            mode = EnumSource.Mode.MATCH_ALL,
+            names = {"(TIMESTAMP|RECORD|PEER)_.*", "(?!PEER_REJECT_CASCADES|PEER_ORPHAN_).*"})
+    void findsAViolationWithoutATimestampOrRecordRule(TransactionModel.Rule rule) {
         var rules = EnumSet.complementOf(EnumSet.of(rule));
         assertThat(LongStream.range(0, 20_000).anyMatch(seed -> TransactionModel.runSchedule(seed, rules) != null))
                 .isTrue();
+    }
+
+    /** The long search finds these seeds. */
+    @ParameterizedTest
+    @CsvSource({"PEER_REJECT_CASCADES, 10636", "PEER_ORPHAN_RELEASE_COMMITS_FIRST, 65872"})
+    void findsAViolationWithoutARareRecordRule(TransactionModel.Rule rule, long seed) {
+        assertThat(TransactionModel.runSchedule(seed, EnumSet.allOf(TransactionModel.Rule.class)))
+                .isNull();
+        assertThat(TransactionModel.runSchedule(seed, EnumSet.complementOf(EnumSet.of(rule))))
+                .isNotNull();
     }
 
     @Test

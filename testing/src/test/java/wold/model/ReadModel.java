@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
  * writers and two readers, and a search over all serial orders checks strict serializability.
  *
  * <p>Each item's conflict mode changes at any time. A last agent may hold an exclusive item, as in a mixed transaction.
+ * Any writer may record its last operations instead of voting. A Reject is left to {@link TransactionModel}.
  */
 @SuppressWarnings("ReferenceEquality")
 public class ReadModel {
@@ -39,7 +40,11 @@ public class ReadModel {
         SECOND_PASS_AT_LAST_AGENT,
         SHARED_MARKS_EXCLUDE_WRITES,
         WRITE_MARK_EXCLUDES_CHECKS,
-        EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT
+        EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT,
+        // Rules of records.
+        FIRST_PASS_WAITS_FOR_INHERITED_RECORD,
+        SECOND_PASS_PREPARED_RECORD,
+        INHERITED_RECORD_IS_A_VOTE
     }
 
     /** A yes vote. It is durable on two sites before its leader knows. Identity is the vote id. */
@@ -58,6 +63,21 @@ public class ReadModel {
         }
     }
 
+    /** An operation in a shard's log. It becomes {@code vote} when a leader prepares it, and is inherited again unless its resolution commits. */
+    static final class LoggedRecord {
+        final Writer writer;
+        final List<Vote> earlierFinalVotes;
+        /** Null until the first leader has prepared it. */
+        Vote vote;
+
+        boolean durable, inherited;
+
+        LoggedRecord(Writer writer, List<Vote> earlierFinalVotes) {
+            this.writer = writer;
+            this.earlierFinalVotes = earlierFinalVotes;
+        }
+    }
+
     /** The value is the list of the item's writers. A lost resolution is repeated, unless its vote is lost too. */
     static final class Shard {
         List<Writer> value = List.of();
@@ -66,8 +86,20 @@ public class ReadModel {
         final List<Vote> finalVotes = new ArrayList<>();
 
         final List<Vote> sharedMarks = new ArrayList<>();
+        /** The records without a committed resolution, in log order. The leader has prepared the first {@code preparedCount}. */
+        final List<LoggedRecord> records = new ArrayList<>();
+
+        int preparedCount;
         boolean pipelined;
         int term;
+
+        List<LoggedRecord> listUnpreparedRecords() {
+            return records.subList(preparedCount, records.size());
+        }
+
+        boolean hasInheritedRecord() {
+            return listUnpreparedRecords().stream().anyMatch(logged -> logged.inherited);
+        }
     }
 
     static class Call {
@@ -86,6 +118,9 @@ public class ReadModel {
 
         /** The shard whose item it only checks, or -1. */
         int checkedIndex = -1;
+
+        /** The shards at which it records. */
+        final List<Integer> hotIndexes = new ArrayList<>();
 
         boolean committed;
 
@@ -135,6 +170,10 @@ public class ReadModel {
             for (int offset = 0; offset < itemCount; offset++)
                 call.shardIndexes.add((firstIndex + offset) % SHARD_COUNT);
             if (call instanceof Writer writer && random.nextInt(3) == 0) writer.checkedIndex = firstIndex;
+            if (call instanceof Writer writer && seed % 2 == 0) {
+                for (int shardIndex : call.shardIndexes)
+                    if (shardIndex != writer.checkedIndex && random.nextInt(3) > 0) writer.hotIndexes.add(shardIndex);
+            }
             calls.add(call);
         }
     }
@@ -159,6 +198,7 @@ public class ReadModel {
         Shard shard = shards[index];
         failoverCount++;
         shard.term++;
+        inheritRecords(shard);
         for (Vote check : shard.sharedMarks) {
             check.knownDurable = check.durable;
             if (!check.durable) check.writer.votes.remove(index);
@@ -178,8 +218,74 @@ public class ReadModel {
         shard.finalVotes.forEach(vote -> vote.knownDurable = true);
     }
 
+    /** The new leader lacks the resolutions that have not committed, and prepares their records again. */
+    void inheritRecords(Shard shard) {
+        if (shard.preparedCount > 0) {
+            shard.value = shard.records.getFirst().vote.baseValue;
+            shard.mark = null;
+        }
+        shard.preparedCount = 0;
+        shard.records.removeIf(logged -> !logged.durable);
+        shard.records.forEach(logged -> logged.inherited = true);
+    }
+
+    /** Returns false if the writer's record has become its vote. */
+    boolean addRecordActions(Writer writer, int index) {
+        Shard shard = shards[index];
+        LoggedRecord logged = shard.records.stream()
+                .filter(other -> other.writer == writer)
+                .findAny()
+                .orElse(null);
+        if (logged == null) {
+            if (writer.votes.containsKey(index)) return false;
+            if (!writer.aborted
+                    && writer.shardIndexes.stream()
+                            .allMatch(other -> writer.hotIndexes.contains(other) || hasDurableReport(writer, other)))
+                actions.add(() -> appendRecord(writer, shard));
+        } else if (shard.records.indexOf(logged) < shard.preparedCount) {
+            return false;
+        } else if (!logged.durable) {
+            actions.add(() -> {
+                shard.records.subList(0, shard.records.indexOf(logged) + 1).forEach(earlier -> earlier.durable = true);
+                logged.earlierFinalVotes.forEach(earlier -> earlier.durable = earlier.knownDurable = true);
+            });
+        } else if (shard.records.get(shard.preparedCount) == logged && shard.mark == null) {
+            actions.add(() -> prepareRecord(logged, index));
+        }
+        return true;
+    }
+
+    /** The order keys are the positions of the writers in {@code calls}. */
+    void appendRecord(Writer writer, Shard shard) {
+        commitResolutions(shard);
+        writer.aborted = (shard.mark != null && shard.records.isEmpty())
+                || !shard.sharedMarks.isEmpty()
+                || shard.records.stream().anyMatch(other -> calls.indexOf(other.writer) > calls.indexOf(writer));
+        if (!writer.aborted) shard.records.add(new LoggedRecord(writer, List.copyOf(shard.finalVotes)));
+    }
+
+    void prepareRecord(LoggedRecord logged, int index) {
+        Shard shard = shards[index];
+        if (logged.vote == null) logged.vote = castVote(logged.writer, index);
+        logged.vote.durable = logged.vote.knownDurable = true;
+        shard.preparedCount++;
+        if (logged.writer.hotIndexes.size() > 1) shard.mark = logged.vote;
+        else shard.value = appendWriter(shard.value, logged.writer);
+    }
+
+    /** Precedes every later entry for the item. */
+    static void commitResolutions(Shard shard) {
+        for (; shard.preparedCount > 0 && shard.records.getFirst().vote != shard.mark; shard.preparedCount--)
+            shard.records.removeFirst();
+    }
+
+    static boolean hasDurableReport(Writer writer, int index) {
+        return writer.heldVotes.containsKey(index) && writer.heldVotes.get(index).knownDurable;
+    }
+
     void addWriterActions(Writer writer, int index) {
         Shard shard = shards[index];
+        if (writer.hotIndexes.contains(index) && addRecordActions(writer, index)) return;
         Vote vote = writer.votes.get(index);
         if (vote == null) {
             if (writer.aborted) return;
@@ -187,14 +293,15 @@ public class ReadModel {
             actions.add(() -> {
                 writer.aborted = hasConflict(shard, isCheck);
                 if (writer.aborted) return;
+                commitResolutions(shard);
                 if (isCheck) shard.sharedMarks.add(castVote(writer, index));
                 else shard.mark = castVote(writer, index);
             });
-            boolean isLastAgent = writer.shardIndexes.stream()
-                    .allMatch(other -> other == index
-                            || (writer.heldVotes.containsKey(other) && writer.heldVotes.get(other).knownDurable));
+            boolean isLastAgent =
+                    writer.shardIndexes.stream().allMatch(other -> other == index || hasDurableReport(writer, other));
             if (isLastAgent && !hasConflict(shard, isCheck)) {
                 actions.add(() -> {
+                    commitResolutions(shard);
                     shard.finalVotes.add(castVote(writer, index));
                     if (!isCheck) shard.value = appendWriter(shard.value, writer);
                 });
@@ -216,12 +323,11 @@ public class ReadModel {
         }
         if ((vote.reported || vote.knownDurable) && writer.heldVotes.get(index) != vote)
             actions.add(() -> writer.heldVotes.put(index, vote));
-        // A conditional commit installs a vote before the coordinator knows the outcome.
+        // A participant with a record installs on the votes of its peers, before the coordinator knows the outcome.
         boolean mayInstall = writer.committed
-                || (!writer.aborted
-                        && writer.holdsAllVotes()
-                        && writer.heldVotes.get(index) == vote
-                        && writer.heldVotes.values().stream().allMatch(held -> held.knownDurable));
+                || (writer.hotIndexes.contains(index)
+                        && !writer.aborted
+                        && writer.votes.size() == writer.shardIndexes.size());
         if (shard.mark == vote && (mayInstall || writer.aborted)) {
             actions.add(() -> {
                 if (mayInstall) shard.value = appendWriter(shard.value, writer);
@@ -240,7 +346,8 @@ public class ReadModel {
 
     boolean hasConflict(Shard shard, boolean isCheck) {
         boolean hasUncommittedInstall = shard.finalVotes.stream().anyMatch(vote -> !vote.knownDurable);
-        return (shard.mark != null && (!isCheck || rules.contains(Rule.WRITE_MARK_EXCLUDES_CHECKS)))
+        return !shard.listUnpreparedRecords().isEmpty()
+                || (shard.mark != null && (!isCheck || rules.contains(Rule.WRITE_MARK_EXCLUDES_CHECKS)))
                 || (!shard.sharedMarks.isEmpty()
                         && (isCheck ? !shard.pipelined : rules.contains(Rule.SHARED_MARKS_EXCLUDE_WRITES)))
                 || (hasUncommittedInstall && !shard.pipelined && rules.contains(Rule.EXCLUSIVE_ITEM_HELD_UNTIL_COMMIT));
@@ -257,15 +364,16 @@ public class ReadModel {
     void addReaderActions(Reader reader) {
         for (int index : reader.shardIndexes) {
             Shard shard = shards[index];
-            if (!reader.firstPasses.containsKey(index))
+            if (!reader.firstPasses.containsKey(index)
+                    && (!shard.hasInheritedRecord() || !rules.contains(Rule.FIRST_PASS_WAITS_FOR_INHERITED_RECORD)))
                 actions.add(() -> reader.firstPasses.put(
                         index, new FirstPass(shard.term, shard.value, shard.mark, List.copyOf(shard.finalVotes))));
         }
-        if (!actions.isEmpty()) return;
+        if (reader.firstPasses.size() < reader.shardIndexes.size()) return;
         List<Writer> writers = reader.listWriters();
         for (Writer writer : writers) {
             for (int index : writer.shardIndexes) {
-                if (reader.inspectedVotes.containsKey(writer) || writer.votes.containsKey(index)) continue;
+                if (reader.inspectedVotes.containsKey(writer) || hasVote(writer, index)) continue;
                 actions.add(() -> {
                     reader.inspectedVotes.put(writer, Map.of());
                     reader.missingVotes.put(writer, new MissingVote(index, shards[index].term));
@@ -285,8 +393,7 @@ public class ReadModel {
             actions.add(() -> {
                 reader.validatedWriters.add(writer);
                 reader.aborted = rules.contains(Rule.SECOND_PASS_AT_LAST_AGENT)
-                        && (writer.votes.containsKey(missing.shardIndex)
-                                || shards[missing.shardIndex].term != missing.term);
+                        && (hasVote(writer, missing.shardIndex) || shards[missing.shardIndex].term != missing.term);
             });
         });
         if (reader.validatedWriters.size() < reader.missingVotes.size()) return;
@@ -301,6 +408,15 @@ public class ReadModel {
                 && (knowsOutcomes || !rules.contains(Rule.READ_NEEDS_FINAL_OUTCOME))) {
             actions.add(() -> finishRead(reader));
         }
+    }
+
+    /** Returns what the leader at {@code index} knows. It cannot tell whether an earlier one has prepared an inherited record. */
+    boolean hasVote(Writer writer, int index) {
+        return shards[index].listUnpreparedRecords().stream()
+                .filter(logged -> logged.writer == writer)
+                .findAny()
+                .map(logged -> logged.inherited && rules.contains(Rule.INHERITED_RECORD_IS_A_VOTE))
+                .orElseGet(() -> writer.votes.containsKey(index));
     }
 
     void validateShard(Reader reader, int index) {
@@ -318,7 +434,11 @@ public class ReadModel {
         boolean hasNewMark = shard.mark != null
                 && shard.mark != pass.mark
                 && ((shard.mark.reported && rules.contains(Rule.SECOND_PASS_TENTATIVE_REPORT))
-                        || (shard.mark.knownDurable && rules.contains(Rule.SECOND_PASS_DURABLE_VOTE)));
+                        || (shard.mark.knownDurable
+                                && rules.contains(
+                                        shard.preparedCount > 0
+                                                ? Rule.SECOND_PASS_PREPARED_RECORD
+                                                : Rule.SECOND_PASS_DURABLE_VOTE)));
         reader.aborted = isSameTerm
                 ? hasNewMark || (hasNewWrite && rules.contains(Rule.SECOND_PASS_COMPARISON))
                 : rules.contains(Rule.SECOND_PASS_SAME_TERM);

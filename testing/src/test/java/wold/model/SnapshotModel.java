@@ -27,12 +27,18 @@ final class SnapshotModel {
         RESOLVE_BEFORE_READ,
         CUT_ON_INSTALL,
         EXCLUDE_EARLY_VOTE,
-        EPOCH_IN_CONDITIONAL_COMMIT,
         EPOCH_IN_FINAL_PREPARE,
         EPOCH_IN_QUERY_ANSWER,
         EPOCH_IN_DECISION,
         CUT_BARRIER,
-        EPOCH_OF_BEGIN
+        EPOCH_OF_BEGIN,
+        EPOCH_IN_RECORD,
+        EPOCH_IN_PEER_VOTE,
+        RECORD_IMAGE_AT_INSTALL,
+        RECORD_IMAGE_ONLY_WITH_EPOCH,
+        RECORD_INHERITS_EPOCH,
+        RECORD_EPOCH_IGNORES_LATER_CUT,
+        RESOLVE_RECORDS_BEFORE_READ
     }
 
     private static final int SHARD_COUNT = 3;
@@ -53,7 +59,8 @@ final class SnapshotModel {
     /** How a transaction's last participant learns that it may install. */
     private enum Path {
         COMMIT,
-        CONDITIONAL_COMMIT,
+        RECORD,
+        RECORD_WITH_PEER,
         LAST_AGENT,
         PLAIN_WRITE
     }
@@ -66,9 +73,9 @@ final class SnapshotModel {
 
     private record Exclusion(int key) implements Entry {}
 
-    private record Vote(Transaction transaction, int voteId, int index) implements Entry {}
+    private record Vote(Transaction transaction, int voteId, int index, boolean isRecord) implements Entry {}
 
-    private record Resolve(Vote vote, boolean installs) implements Entry {}
+    private record Resolve(Vote vote, boolean installs, int epoch) implements Entry {}
 
     private record Report(int voteId, int epoch, boolean durable) {}
 
@@ -83,6 +90,9 @@ final class SnapshotModel {
         final Set<Integer> excludedKeys = new HashSet<>();
         final Map<Transaction, Vote> votes = new HashMap<>();
         final List<Vote> pendingVotes = new ArrayList<>();
+        /** The records that follow an install with the epoch on one of their items. */
+        final Set<Vote> recordsWithEpoch = new HashSet<>();
+
         final List<Transaction> installOrder = new ArrayList<>();
 
         State(int shard, List<Entry> entries) {
@@ -105,8 +115,11 @@ final class SnapshotModel {
                     votes.put(vote.transaction(), vote);
                     pendingVotes.add(vote);
                 }
-                case Resolve(Vote vote, boolean installs) -> {
+                case Resolve(Vote vote, boolean installs, int epoch) -> {
                     pendingVotes.remove(vote);
+                    if (installs && epoch == EPOCH) {
+                        recordsWithEpoch.addAll(listOverlappingVotes(shard, vote.transaction()));
+                    }
                     if (installs) {
                         installOrder.add(vote.transaction());
                         for (int key : vote.transaction().listWrittenKeys(shard)) {
@@ -129,8 +142,15 @@ final class SnapshotModel {
             return excludedKeys.contains(key) ? lastImagesBeforeCut.getOrDefault(key, valueAtCut) : valueAtCut;
         }
 
+        /** Returns the pending votes and records on the items of {@code transaction}, in log order. */
+        List<Vote> listOverlappingVotes(int shard, Transaction transaction) {
+            return pendingVotes.stream()
+                    .filter(vote -> vote.transaction().sharesKey(transaction, shard, false))
+                    .toList();
+        }
+
         int getEpoch(Vote vote) {
-            return vote.index() > cutIndex && phase != Phase.RELEASED ? EPOCH : 0;
+            return (vote.index() > cutIndex || recordsWithEpoch.contains(vote)) && phase != Phase.RELEASED ? EPOCH : 0;
         }
     }
 
@@ -163,7 +183,9 @@ final class SnapshotModel {
         }
 
         void advancePhase(Phase target) {
-            boolean hasEarlierVote = tail.pendingVotes.stream().anyMatch(vote -> vote.index() < tail.phaseIndex);
+            boolean hasEarlierVote = tail.pendingVotes.stream()
+                    .anyMatch(vote -> vote.index() < tail.phaseIndex
+                            && (!vote.isRecord() || rules.contains(Rule.RESOLVE_RECORDS_BEFORE_READ)));
             boolean isBlocked = hasEarlierVote
                     && ((tail.phase == Phase.OPENING && rules.contains(Rule.RESOLVE_BEFORE_OPEN))
                             || (tail.phase == Phase.CUT && rules.contains(Rule.RESOLVE_BEFORE_READ)));
@@ -182,38 +204,79 @@ final class SnapshotModel {
         void handlePrepare(Transaction transaction, boolean installsAtOnce, int epoch) {
             if (tail.votes.containsKey(transaction)
                     || transaction.isFenced
-                    || tail.pendingVotes.stream()
-                            .anyMatch(vote -> vote.transaction().sharesKey(transaction, id, false))) {
+                    || !tail.listOverlappingVotes(id, transaction).isEmpty()) {
                 return;
             }
             observeEpoch(epoch);
+            appendBeforeImages(transaction);
+            var vote = new Vote(transaction, ++lastVoteId, log.size(), false);
+            appendEntry(vote);
+            if (installsAtOnce) {
+                appendEntry(new Resolve(vote, true, 0));
+            }
+        }
+
+        /** The id of a transaction is its order key. */
+        void appendRecord(Transaction transaction, int epoch) {
+            if (tail.votes.containsKey(transaction)
+                    || transaction.isFenced
+                    || transaction.isDecided
+                    || tail.listOverlappingVotes(id, transaction).stream()
+                            .anyMatch(vote -> !vote.isRecord() || vote.transaction().id > transaction.id)) {
+                return;
+            }
+            observeEpoch(epoch);
+            if (!rules.contains(Rule.RECORD_IMAGE_AT_INSTALL)) {
+                appendBeforeImages(transaction);
+            }
+            appendEntry(new Vote(transaction, ++lastVoteId, log.size(), true));
+        }
+
+        private void appendBeforeImages(Transaction transaction) {
             if (tail.phase != Phase.CLOSED && tail.phase != Phase.RELEASED) {
                 transaction.listWrittenKeys(id).forEach(key -> appendEntry(new BeforeImage(key, tail.getValue(key))));
             }
-            var vote = new Vote(transaction, ++lastVoteId, log.size());
-            appendEntry(vote);
-            if (installsAtOnce) {
-                appendEntry(new Resolve(vote, true));
-            }
+        }
+
+        private boolean isPrepared(Vote vote) {
+            return !vote.isRecord()
+                    || !tail.pendingVotes.contains(vote)
+                    || (vote.index() < committedCount
+                            && tail.listOverlappingVotes(id, vote.transaction())
+                                    .getFirst()
+                                    .equals(vote));
         }
 
         void handleResolve(Transaction transaction, boolean installs, int epoch) {
             Vote vote = tail.votes.get(transaction);
-            if (vote == null || !tail.pendingVotes.contains(vote)) {
+            if (vote == null || !tail.pendingVotes.contains(vote) || (installs && !isPrepared(vote))) {
                 return;
             }
             if (installs && rules.contains(Rule.CUT_ON_INSTALL)) {
                 observeEpoch(epoch);
             }
-            if (installs && epoch > tail.getEpoch(vote) && rules.contains(Rule.EXCLUDE_EARLY_VOTE)) {
+            if (vote.isRecord()) {
+                if (installs
+                        && rules.contains(Rule.RECORD_IMAGE_AT_INSTALL)
+                        && (epoch == EPOCH || !rules.contains(Rule.RECORD_IMAGE_ONLY_WITH_EPOCH))) {
+                    appendBeforeImages(transaction);
+                }
+            } else if (installs && epoch > tail.getEpoch(vote) && rules.contains(Rule.EXCLUDE_EARLY_VOTE)) {
                 transaction.listWrittenKeys(id).forEach(key -> appendEntry(new Exclusion(key)));
             }
-            appendEntry(new Resolve(vote, installs));
+            appendEntry(new Resolve(vote, installs, rules.contains(Rule.RECORD_INHERITS_EPOCH) ? epoch : 0));
         }
 
         Optional<Report> findReport(Transaction transaction) {
             return Optional.ofNullable(tail.votes.get(transaction))
-                    .map(vote -> new Report(vote.voteId(), tail.getEpoch(vote), vote.index() < committedCount));
+                    .filter(this::isPrepared)
+                    .map(vote -> new Report(vote.voteId(), getReportedEpoch(vote), vote.index() < committedCount));
+        }
+
+        private int getReportedEpoch(Vote vote) {
+            return vote.isRecord() && tail.phase == Phase.CUT && !rules.contains(Rule.RECORD_EPOCH_IGNORES_LATER_CUT)
+                    ? EPOCH
+                    : tail.getEpoch(vote);
         }
     }
 
@@ -223,6 +286,7 @@ final class SnapshotModel {
         final Path path = Path.values()[random.nextInt(Path.values().length)];
         final Map<Integer, Boolean> isWriteByKey = new TreeMap<>();
         final List<Shard> participants;
+        final List<Shard> hotShards;
         final Map<Shard, Report> reports = new HashMap<>();
         final List<Transaction> reportableAtBegin =
                 transactions.stream().filter(Transaction::hasDurableVotes).toList();
@@ -242,6 +306,8 @@ final class SnapshotModel {
                     .map(key -> shards.get(key % SHARD_COUNT))
                     .distinct()
                     .toList();
+            int hotCount = path == Path.RECORD_WITH_PEER ? 2 : path == Path.RECORD ? 1 : 0;
+            hotShards = participants.subList(Math.max(0, participants.size() - hotCount), participants.size());
             beginEpoch = passBarrier(path == Path.PLAIN_WRITE ? participants.getFirst() : shards.get(id % SHARD_COUNT));
         }
 
@@ -294,7 +360,7 @@ final class SnapshotModel {
 
         void runStep() {
             Shard shard = participants.get(random.nextInt(participants.size()));
-            if (random.nextInt(40) == 0) {
+            if (random.nextInt(40) == 0 || (isFenced && !isDecided)) {
                 recoverAttempt();
             } else if (isDecided) {
                 int epoch = decidedEpoch;
@@ -312,23 +378,37 @@ final class SnapshotModel {
             boolean isLast = shard.equals(participants.getLast());
             boolean isDeciding =
                     isLast && participants.stream().allMatch(other -> other.equals(shard) || hasDurableReport(other));
-            Report tentative = reports.get(shard);
-            if (isDeciding && (path == Path.LAST_AGENT || path == Path.PLAIN_WRITE)) {
+            if (hotShards.contains(shard)) {
+                requestRecord(shard);
+            } else if (isDeciding && (path == Path.LAST_AGENT || path == Path.PLAIN_WRITE)) {
                 isCommitPromised = true;
                 int epoch = rules.contains(Rule.EPOCH_IN_FINAL_PREPARE) ? computeEpoch() : 0;
                 messages.add(() -> shard.handlePrepare(this, true, epoch));
-            } else if (isDeciding && path == Path.CONDITIONAL_COMMIT && tentative != null && random.nextBoolean()) {
-                isCommitPromised = true;
-                int epoch = rules.contains(Rule.EPOCH_IN_CONDITIONAL_COMMIT) ? computeEpoch() : 0;
-                messages.add(() -> shard.findReport(this)
-                        .filter(report -> report.durable() && report.voteId() == tentative.voteId())
-                        .ifPresent(_ -> shard.handleResolve(this, true, epoch)));
             } else if (!isLast || path != Path.LAST_AGENT) {
                 messages.add(() -> shard.handlePrepare(this, false, 0));
             }
             shard.findReport(this)
                     .ifPresent(report -> messages.add(() ->
                             reports.merge(shard, report, (earlier, later) -> earlier.durable() ? earlier : later)));
+        }
+
+        /** The participant installs its prepared record once it has the votes of all hot shards. */
+        private void requestRecord(Shard shard) {
+            if (!participants.stream().allMatch(other -> hotShards.contains(other) || hasDurableReport(other))) {
+                return;
+            }
+            isCommitPromised = true;
+            int epoch = rules.contains(Rule.EPOCH_IN_RECORD) ? computeEpoch() : 0;
+            messages.add(() -> shard.appendRecord(this, epoch));
+            List<Report> votes = hotShards.stream()
+                    .flatMap(peer -> peer.findReport(this).stream())
+                    .toList();
+            if (votes.size() == hotShards.size()) {
+                int commitEpoch = rules.contains(Rule.EPOCH_IN_PEER_VOTE)
+                        ? votes.stream().mapToInt(Report::epoch).max().orElseThrow()
+                        : votes.get(hotShards.indexOf(shard)).epoch();
+                messages.add(() -> shard.handleResolve(this, true, commitEpoch));
+            }
         }
 
         /** A new coordinator has only the Decision, or the answers that follow its committed fences. */
@@ -342,6 +422,10 @@ final class SnapshotModel {
             for (Shard shard : participants) {
                 shard.committedCount = shard.log.size();
                 shard.findReport(this).ifPresent(report -> reports.put(shard, report));
+            }
+            // A record answers once it is prepared.
+            if (!hasDurableVotes() && participants.stream().allMatch(shard -> shard.tail.votes.containsKey(this))) {
+                return;
             }
             recordDecision(hasDurableVotes(), rules.contains(Rule.EPOCH_IN_QUERY_ANSWER) ? computeEpoch() : 0);
         }

@@ -32,6 +32,7 @@ public final class SplitModel {
         /** A request that has waited is checked again. */
         RECHECK_OWNERSHIP,
         DRAIN_VOTES,
+        DRAIN_RECORDS,
         DRAIN_ATTEMPTS,
         ACTIVATE_AFTER_COMMIT,
         /** Split contains the last batch, so that a later leader can send it. */
@@ -49,6 +50,7 @@ public final class SplitModel {
 
     private enum Phase {
         BEGUN,
+        RECORDED,
         VOTED,
         COMMITTED,
         RESOLVED
@@ -70,6 +72,7 @@ public final class SplitModel {
         final boolean mayTimeOut;
         Phase phase = Phase.BEGUN;
         boolean hasPassedCheck;
+        int timestamp;
 
         Attempt(int token, int key, Shard coordinator, Shard participant, boolean mayTimeOut) {
             this.token = token;
@@ -77,6 +80,10 @@ public final class SplitModel {
             this.coordinator = coordinator;
             this.participant = participant;
             this.mayTimeOut = mayTimeOut;
+        }
+
+        boolean isRecordOf(Shard shard, int itemKey) {
+            return phase == Phase.RECORDED && participant.equals(shard) && key == itemKey;
         }
 
         boolean holdsMark() {
@@ -216,6 +223,12 @@ public final class SplitModel {
         trace.add("advance token=" + attempt.token + " from phase=" + attempt.phase);
         switch (attempt.phase) {
             case BEGUN -> castVote(attempt);
+            case RECORDED -> {
+                boolean isNext = attempts.stream()
+                        .noneMatch(other -> other.isRecordOf(attempt.participant, attempt.key)
+                                && other.timestamp < attempt.timestamp);
+                attempt.phase = isNext && !isMarked(attempt.participant, attempt.key) ? Phase.VOTED : Phase.RECORDED;
+            }
             case VOTED -> {
                 checkInvariant(committedTokens.add(attempt.token), "a token applies twice");
                 attempt.coordinator.ledger.add(attempt.token);
@@ -235,18 +248,21 @@ public final class SplitModel {
 
     private void castVote(Attempt attempt) {
         Shard shard = attempt.participant;
+        boolean isRecord = !attempt.mayTimeOut && random.nextBoolean();
         if (!ownsRange(shard) && (!attempt.hasPassedCheck || rules.contains(Rule.RECHECK_OWNERSHIP))) {
             if (attempt.mayTimeOut || rules.contains(Rule.VOTE_NO_WITHOUT_TIMEOUT)) {
                 attempts.remove(attempt);
             }
         } else if (!attempt.hasPassedCheck) {
             attempt.hasPassedCheck = true;
-        } else if (isMarked(shard, attempt.key)) {
+        } else if (isMarked(shard, attempt.key)
+                || (!isRecord && attempts.stream().anyMatch(other -> other.isRecordOf(shard, attempt.key)))) {
             attempts.remove(attempt);
         } else {
             checkInvariant(++shard.timestamp > lastTimestamps[attempt.key], "an item's timestamp does not rise");
             lastTimestamps[attempt.key] = shard.timestamp;
-            attempt.phase = Phase.VOTED;
+            attempt.timestamp = shard.timestamp;
+            attempt.phase = isRecord ? Phase.RECORDED : Phase.VOTED;
         }
     }
 
@@ -327,6 +343,7 @@ public final class SplitModel {
                         .noneMatch(attempt -> (rules.contains(Rule.DRAIN_VOTES)
                                         && attempt.participant.equals(parent)
                                         && attempt.holdsMark())
+                                || (rules.contains(Rule.DRAIN_RECORDS) && attempt.isRecordOf(parent, attempt.key))
                                 || (rules.contains(Rule.DRAIN_ATTEMPTS)
                                         && isMovingAttempt(attempt)
                                         && attempt.phase.compareTo(Phase.COMMITTED) < 0));

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Executable model of the parallel form of the commit protocol. Shard 0 coordinates; shards 1 and 2 own one item each.
- * Every transaction writes both items, on the condition that item 1 has no plain write.
+ * Every transaction writes both items, on the condition that item 1 has no plain write. {@link RecordSteps} has the
+ * steps of hot items.
  *
  * <p>Encodings: an item value is its write history, one decimal digit per write (the token, or PLAIN_WRITER);
  * attemptId = 100 * token + 10 * term + ordinal; voteId = 10 * term + ordinal. A revocation is stored as an attempt
@@ -34,11 +35,13 @@ import java.util.stream.Stream;
 public class TransactionModel {
     static final int COORDINATOR = 0;
     static final int[] PARTICIPANTS = {1, 2};
+    static final int[] HOT_SHARD_SETS = {0, 0, 0b010, 0b100, 0b110, 0b110};
     static final int PLAIN_WRITER = 9;
     static final int MAX_VOTES_PER_ATTEMPT_AND_TERM = 2;
     static final int MAX_CLOCK_SKEW = 8;
     static final int MAX_SCHEDULE_STEPS = 160;
-    static final int MAX_QUIESCENCE_ROUNDS = 6;
+    static final int MAX_SETUP_STEPS = 40;
+    static final int MAX_QUIESCENCE_ROUNDS = 12;
     static final int MAX_FRONTIER_SIZE = 6_000_000;
 
     enum Rule {
@@ -84,14 +87,35 @@ public class TransactionModel {
         DECIDED_WATERMARK_IS_COMMITTED,
         RESOLVED_WATERMARK_IS_COMMITTED,
         WATERMARK_DROPS_RESOLVED_ONLY,
-        // Rules that were added with the conditional commit.
-        CONDITIONAL_AFTER_BEGIN_COMMITS,
-        CONDITIONAL_AFTER_DURABLE_VOTES,
-        NO_CONDITIONAL_AFTER_RELEASE,
-        NO_RELEASE_AFTER_CONDITIONAL,
-        CONDITIONAL_VOTE_ID,
-        CONDITIONAL_KEEPS_OTHER_VOTE,
-        CONDITIONAL_WAITS_FOR_VOTE,
+        // Rules of records.
+        RECORD_AFTER_BEGIN_COMMITS,
+        RECORD_AFTER_DURABLE_VOTES,
+        RECORD_NOT_AFTER_RELEASE,
+        RECORD_ENDS_TIMEOUT,
+        RECORD_RELEASE_NEEDS_DURABLE_NO,
+        RECORD_OBEYS_FENCE,
+        RECORD_OBEYS_MARK,
+        RECORD_SAME_TERM,
+        RECORD_NO_LATER_DROP,
+        RECORD_EXCLUDES_VOTES,
+        RECORD_EXCLUDES_PLAIN_WRITES,
+        RECORD_PREPARED_AFTER_COMMIT,
+        RECORD_PREPARED_IN_ORDER,
+        RECORD_QUERY_AFTER_EVALUATION,
+        RECORD_FINALIZE_AFTER_EVALUATION,
+        RECORD_HOLDS_WATERMARK,
+        RECORD_READ_WAITS_FOR_INHERITED,
+        // Rules of records with peers.
+        PEER_YES_BEFORE_INSTALL,
+        PEER_ORDER_KEY,
+        PEER_READ_WAITS_FOR_MARK,
+        PEER_INHERITED_IS_NOT_REJECTED,
+        PEER_REJECT_REPORTED_AFTER_COMMIT,
+        PEER_REJECT_CASCADES,
+        PEER_RELEASE_NEEDS_DURABLE_NO,
+        PEER_RELEASE_AFTER_EVALUATION,
+        PEER_IGNORES_LATE_VOTE,
+        PEER_ORPHAN_RELEASE_COMMITS_FIRST,
         // Rules that were added with the last agent.
         FINAL_AFTER_BEGIN_COMMITS,
         FINAL_AFTER_DURABLE_VOTES,
@@ -111,7 +135,9 @@ public class TransactionModel {
         TIMESTAMP_IS_MAXIMUM,
         TIMESTAMP_IGNORES_LOST_VOTES,
         TIMESTAMP_ADVANCES_AT_INSTALL,
-        TIMESTAMP_IN_CONDITIONAL_COMMIT,
+        TIMESTAMP_IN_RECORD,
+        TIMESTAMP_IGNORES_LOST_ENTRIES,
+        TIMESTAMP_RESOLVED_BELOW_RECORD,
         TIMESTAMP_IN_FINAL_PREPARE,
         TIMESTAMP_IN_DECISION,
         TIMESTAMP_RESOLVED_BELOW_PENDING_VOTE,
@@ -126,8 +152,8 @@ public class TransactionModel {
 
     /**
      * With {@code isReduced}, shard 2 never fails over, and a shard that has no failover left commits each entry at
-     * once. A later commit would only delay messages, which the network already does. {@code maxNotices} also counts
-     * conditional commits. With {@code maxDeferrals} of 0, no attempt has a last agent. {@code clockSeed} selects the
+     * once. A later commit would only delay messages, which the network already does. {@code hotShards} is the bit set of
+     * the participants that request records. With {@code maxDeferrals} of 0, no attempt has a last agent. {@code clockSeed} selects the
      * reading of each leader's clock; if it is 0, no leader logs its clock without a write.
      */
     record Bounds(
@@ -143,26 +169,33 @@ public class TransactionModel {
             boolean isReduced,
             boolean hasRevoke,
             int maxDeferrals,
-            long clockSeed) {}
+            int hotShards,
+            long clockSeed) {
+        boolean isHot(int shard) {
+            return (hotShards & 1 << shard) != 0;
+        }
+    }
 
     static final List<Bounds> EXHAUSTIVE_BOUNDS = List.of(
-            new Bounds("recovery", 1, 1, 2, 0, 1, true, true, ReaderMode.NONE, true, false, 0, 0),
-            new Bounds("notice", 1, 1, 0, 1, 2, true, true, ReaderMode.NONE, true, false, 0, 0),
-            new Bounds("read", 1, 1, 0, 1, 0, true, false, ReaderMode.SINGLE, true, false, 0, 0),
-            new Bounds("collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 0, 0),
-            new Bounds("resend", 1, 2, 0, 0, 1, false, false, ReaderMode.NONE, true, false, 0, 0),
-            new Bounds("conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 0, 0),
-            new Bounds("failover", 1, 1, 1, 1, 1, false, false, ReaderMode.NONE, true, false, 0, 0),
-            new Bounds("resend-recovery", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, false, 0, 0),
-            new Bounds("revoke", 1, 1, 2, 0, 1, false, true, ReaderMode.NONE, true, true, 0, 0),
-            new Bounds("revoke-resend", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, true, 0, 0),
-            new Bounds("final-notice", 1, 1, 0, 1, 1, true, true, ReaderMode.NONE, true, false, 1, 0),
-            new Bounds("final-recovery", 1, 1, 1, 0, 1, true, true, ReaderMode.NONE, true, true, 2, 0),
-            new Bounds("final-read", 1, 1, 0, 1, 0, false, false, ReaderMode.SINGLE, true, false, 1, 0),
-            new Bounds("final-collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 1, 0),
-            new Bounds("final-failover", 1, 1, 1, 1, 0, false, false, ReaderMode.NONE, true, false, 1, 0),
-            new Bounds("final-resend", 1, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1, 0),
-            new Bounds("final-conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1, 0));
+            new Bounds("recovery", 1, 1, 2, 0, 1, true, true, ReaderMode.NONE, true, false, 0, 0, 0),
+            new Bounds("notice", 1, 1, 0, 1, 2, true, true, ReaderMode.NONE, true, false, 0, 0, 0),
+            new Bounds("read", 1, 1, 0, 1, 0, true, false, ReaderMode.SINGLE, true, false, 0, 0, 0),
+            new Bounds("collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 0, 0, 0),
+            new Bounds("resend", 1, 2, 0, 0, 1, false, false, ReaderMode.NONE, true, false, 0, 0, 0),
+            new Bounds("conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 0, 0, 0),
+            new Bounds("failover", 1, 1, 1, 1, 1, false, false, ReaderMode.NONE, true, false, 0, 0, 0),
+            new Bounds("resend-recovery", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, false, 0, 0, 0),
+            new Bounds("revoke", 1, 1, 2, 0, 1, false, true, ReaderMode.NONE, true, true, 0, 0, 0),
+            new Bounds("revoke-resend", 1, 2, 1, 0, 0, false, false, ReaderMode.NONE, true, true, 0, 0, 0),
+            new Bounds("final-notice", 1, 1, 0, 1, 1, true, true, ReaderMode.NONE, true, false, 1, 0, 0),
+            new Bounds("final-recovery", 1, 1, 1, 0, 1, true, true, ReaderMode.NONE, true, true, 2, 0, 0),
+            new Bounds("final-read", 1, 1, 0, 1, 0, false, false, ReaderMode.SINGLE, true, false, 1, 0, 0),
+            new Bounds("final-collect", 1, 1, 0, 1, 0, false, false, ReaderMode.DOUBLE_COLLECT, true, false, 1, 0, 0),
+            new Bounds("final-failover", 1, 1, 1, 1, 0, false, false, ReaderMode.NONE, true, false, 1, 0, 0),
+            new Bounds("final-resend", 1, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1, 0, 0),
+            new Bounds("final-conflict", 2, 2, 0, 0, 0, false, false, ReaderMode.NONE, true, false, 1, 0, 0),
+            new Bounds("record-recovery", 1, 1, 1, 0, 0, true, true, ReaderMode.NONE, true, false, 0, 0b010, 0),
+            new Bounds("peer-recovery", 1, 1, 1, 0, 0, true, true, ReaderMode.NONE, true, false, 0, 0b110, 0));
 
     enum Outcome {
         UNDECIDED,
@@ -176,7 +209,9 @@ public class TransactionModel {
         NO_VOTE,
         YES,
         CONFLICT,
-        CONDITION_FAILED
+        CONDITION_FAILED,
+        /** A no that abandons the attempt. */
+        STALE_POSITION
     }
 
     enum Resolution {
@@ -192,6 +227,7 @@ public class TransactionModel {
         static final Result REVOKED = new Result(Outcome.REVOKED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0, 0);
 
         static Result combineVotes(Vote first, Vote second) {
+            if (first.reason == Reason.STALE_POSITION || second.reason == Reason.STALE_POSITION) return ABANDONED;
             boolean isUnanimous = first.reason == Reason.YES && second.reason == Reason.YES;
             return new Result(
                     isUnanimous ? Outcome.COMMITTED : Outcome.CANCELLED,
@@ -239,6 +275,9 @@ public class TransactionModel {
         }
     }
 
+    /** An operation in the log that has no resolution. A record without a peer has an {@code orderKey} too. */
+    record LoggedRecord(int attemptId, int voteId, int orderKey, boolean hasPeer, int timestamp) {}
+
     record Attempt(int attemptId, Result result, boolean hasEnd) {}
 
     // Messages are sent by the coordinator (Request), by a participant, or are observations for the invariants.
@@ -256,7 +295,9 @@ public class TransactionModel {
 
     record Commit(int term, int attemptId, Result result) implements Request {}
 
-    record ConditionalCommit(int term, int attemptId, int shard, Result result) implements Request {}
+    /** {@code orderKey} is 0 unless the first participant has forwarded it. {@code peer} is null without a peer. */
+    record RecordOperation(int term, int attemptId, Deferral deferral, Deferral peer, int orderKey, int timestamp)
+            implements Request {}
 
     record Release(int term, int attemptId) implements Request {}
 
@@ -271,6 +312,14 @@ public class TransactionModel {
     record TentativeVote(int shard, Vote vote) implements Message {}
 
     record DurableVote(int shard, Vote vote) implements Message {}
+
+    record PeerVote(int shard, Vote vote) implements Message {}
+    /** The leader of {@code term} has appended a record. */
+    record AppendedRecord(int shard, int term, int attemptId, int voteId) implements Message {}
+    /** The leader of {@code term} has evaluated a record, and keeps {@code vote} in its memory. */
+    record PreparedRecord(int shard, int term, Vote vote) implements Message {}
+    /** The leader of {@code term} has dropped a record after an OrphanRelease. */
+    record OrphanedRecord(int shard, int term, int attemptId) implements Message {}
 
     record QueryReply(int shard, int term, int attemptId, Vote vote) implements Message {}
 
@@ -307,8 +356,18 @@ public class TransactionModel {
             case ClientReply(int attemptId, Result result) -> hashFields(13, attemptId, result.computeHash(), 0, 0);
             case PlainWriteReply() -> hashFields(14, 0, 0, 0, 0);
             case ReadReply(int shard, long value) -> hashFields(15, shard, value, 0, 0);
-            case ConditionalCommit(int term, int attemptId, int shard, Result result) ->
-                hashFields(16, term, attemptId, shard, result.computeHash());
+            case RecordOperation operation ->
+                hashFields(
+                        16,
+                        operation.term,
+                        hashMessage(operation.deferral),
+                        operation.peer == null ? 0 : hashMessage(operation.peer),
+                        mixHash(operation.orderKey, operation.timestamp));
+            case PeerVote(int shard, Vote vote) -> hashFields(19, shard, vote.computeHash(), 0, 0);
+            case AppendedRecord(int shard, int term, int attemptId, int voteId) ->
+                hashFields(20, shard, term, attemptId, voteId);
+            case OrphanedRecord(int shard, int term, int attemptId) -> hashFields(22, shard, term, attemptId, 0);
+            case PreparedRecord(int shard, int term, Vote vote) -> hashFields(21, shard, term, vote.computeHash(), 0);
             case Deferral(int shard, int attemptId, int term, int index) ->
                 hashFields(17, shard, attemptId, term, index);
             case FinalPrepare(int term, int attemptId, Deferral deferral, int timestamp) ->
@@ -329,8 +388,15 @@ public class TransactionModel {
 
     /** The state machine of a shard after a log prefix. {@code markOwner} is an attemptId, or 0 if unmarked. */
     record ShardState(
-            long value, int markOwner, int fenceTerm, List<Vote> votes, List<Attempt> attempts, Timestamps timestamps) {
-        static final ShardState INITIAL = new ShardState(0, 0, 0, List.of(), List.of(), new Timestamps(0, List.of()));
+            long value,
+            int markOwner,
+            int fenceTerm,
+            List<Vote> votes,
+            List<Attempt> attempts,
+            Timestamps timestamps,
+            List<LoggedRecord> records) {
+        static final ShardState INITIAL =
+                new ShardState(0, 0, 0, List.of(), List.of(), new Timestamps(0, List.of()), List.of());
 
         Vote findVote(int attemptId) {
             for (Vote vote : votes) if (vote.attemptId == attemptId) return vote;
@@ -342,16 +408,29 @@ public class TransactionModel {
             return null;
         }
 
+        LoggedRecord findRecord(int attemptId) {
+            for (LoggedRecord logged : records) if (logged.attemptId == attemptId) return logged;
+            return null;
+        }
+
+        Reason evaluateCondition() {
+            return countWrites(value, PLAIN_WRITER) > 0 ? Reason.CONDITION_FAILED : Reason.YES;
+        }
+
+        ShardState setRecords(List<LoggedRecord> newRecords) {
+            return new ShardState(value, markOwner, fenceTerm, votes, attempts, timestamps, newRecords);
+        }
+
         ShardState setItem(long newValue, int newMarkOwner) {
-            return new ShardState(newValue, newMarkOwner, fenceTerm, votes, attempts, timestamps);
+            return new ShardState(newValue, newMarkOwner, fenceTerm, votes, attempts, timestamps, records);
         }
 
         ShardState setTimestamps(Timestamps newTimestamps) {
-            return new ShardState(value, markOwner, fenceTerm, votes, attempts, newTimestamps);
+            return new ShardState(value, markOwner, fenceTerm, votes, attempts, newTimestamps, records);
         }
 
         ShardState setFence(int term) {
-            return new ShardState(value, markOwner, Math.max(term, fenceTerm), votes, attempts, timestamps);
+            return new ShardState(value, markOwner, Math.max(term, fenceTerm), votes, attempts, timestamps, records);
         }
 
         /** Replaces the vote for {@code attemptId}; a null {@code vote} removes it. */
@@ -360,7 +439,7 @@ public class TransactionModel {
             newVotes.removeIf(existing -> existing.attemptId == attemptId);
             if (vote != null) newVotes.add(vote);
             newVotes.sort(Comparator.comparingInt(Vote::attemptId));
-            return new ShardState(value, markOwner, fenceTerm, List.copyOf(newVotes), attempts, timestamps);
+            return new ShardState(value, markOwner, fenceTerm, List.copyOf(newVotes), attempts, timestamps, records);
         }
 
         /** Replaces the record of {@code attemptId}; a null {@code attempt} removes it. */
@@ -369,12 +448,19 @@ public class TransactionModel {
             newAttempts.removeIf(existing -> existing.attemptId == attemptId);
             if (attempt != null) newAttempts.add(attempt);
             newAttempts.sort(Comparator.comparingInt(Attempt::attemptId));
-            return new ShardState(value, markOwner, fenceTerm, votes, List.copyOf(newAttempts), timestamps);
+            return new ShardState(value, markOwner, fenceTerm, votes, List.copyOf(newAttempts), timestamps, records);
         }
 
         long computeHash() {
             long hash = hashFields(value, markOwner, fenceTerm, timestamps.last, timestamps.writes.hashCode());
             for (Vote vote : votes) hash = mixHash(hash, vote.computeHash());
+            for (LoggedRecord logged : records)
+                hash = hashFields(
+                        hash,
+                        logged.attemptId,
+                        logged.voteId,
+                        logged.hasPeer ? logged.orderKey : -logged.orderKey,
+                        logged.timestamp);
             for (Attempt attempt : attempts)
                 hash = hashFields(hash, attempt.attemptId, attempt.result.computeHash(), attempt.hasEnd ? 1 : 0, 0);
             return hash;
@@ -458,7 +544,13 @@ public class TransactionModel {
 
     record SendNotice(int attemptId, Result result) implements Action {}
 
-    record SendConditionalCommit(ConditionalCommit commit) implements Action {}
+    record SendRecord(RecordOperation operation) implements Action {}
+
+    record PrepareRecord(int shard, int term, int attemptId) implements Action {}
+
+    record RejectRecord(int shard, int term, int attemptId) implements Action {}
+
+    record DeliverPeerVote(int shard, int term, Vote vote) implements Action {}
 
     record Defer(int shard, int term, int attemptId) implements Action {}
 
@@ -832,7 +924,7 @@ public class TransactionModel {
             if (!isBeginTerm && isEnabled(Rule.ONLY_BEGIN_TERM_RELEASES)) return;
             boolean hasNotice = false;
             boolean hasCommittedNotice = false;
-            boolean hasConditionalCommit = false;
+            boolean hasRecord = false;
             boolean hasDurableNo = false;
             boolean hasFinalPrepare = false;
             boolean hasTentativeNo = false;
@@ -841,9 +933,9 @@ public class TransactionModel {
                     hasNotice = true;
                     hasCommittedNotice |= notice.result.outcome == Outcome.COMMITTED;
                 }
-                hasConditionalCommit |= message instanceof ConditionalCommit commit
-                        && commit.term == term
-                        && commit.attemptId == attemptId;
+                hasRecord |= message instanceof RecordOperation operation
+                        && operation.term == term
+                        && operation.attemptId == attemptId;
                 hasFinalPrepare |= message instanceof FinalPrepare prepare
                         && prepare.term == term
                         && prepare.attemptId == attemptId;
@@ -856,7 +948,11 @@ public class TransactionModel {
             }
             if (!wasSent(new Release(term, attemptId))) {
                 boolean isBound = (hasCommittedNotice && isEnabled(Rule.NO_RELEASE_AFTER_COMMITTED_NOTICE))
-                        || (hasConditionalCommit && isEnabled(Rule.NO_RELEASE_AFTER_CONDITIONAL))
+                        || (hasRecord
+                                && isEnabled(
+                                        hasTentativeNo
+                                                ? Rule.RECORD_RELEASE_NEEDS_DURABLE_NO
+                                                : Rule.RECORD_ENDS_TIMEOUT))
                         || (hasFinalPrepare
                                 && isEnabled(
                                         hasTentativeNo
@@ -869,28 +965,12 @@ public class TransactionModel {
         }
 
         void addNoticeActions(List<Action> actions, int term, int attemptId) {
-            if (countMessages(message -> message instanceof Notice || message instanceof ConditionalCommit)
-                    >= bounds.maxNotices) return;
+            if (countMessages(message -> message instanceof Notice) >= bounds.maxNotices) return;
             boolean isCommitExcluded =
                     wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_COMMITTED_NOTICE_AFTER_RELEASE);
             for (Result result : listResults(attemptId, false)) {
-                if (result.outcome != Outcome.COMMITTED || !isCommitExcluded)
+                if (result.outcome == Outcome.CANCELLED || (result.outcome == Outcome.COMMITTED && !isCommitExcluded))
                     actions.add(new SendNotice(attemptId, result));
-                if (result.outcome == Outcome.COMMITTED) addConditionalCommitActions(actions, term, attemptId, result);
-            }
-        }
-
-        /** Either participant may be the last one. A deferral appends nothing, so it is the same as a lost Prepare. */
-        void addConditionalCommitActions(List<Action> actions, int term, int attemptId, Result result) {
-            if (wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_CONDITIONAL_AFTER_RELEASE)) return;
-            if (getLeader(COORDINATOR, term).committed.findAttempt(attemptId) == null
-                    && isEnabled(Rule.CONDITIONAL_AFTER_BEGIN_COMMITS)) return;
-            for (int shard : PARTICIPANTS) {
-                boolean isOtherDurable = listVotes(3 - shard, attemptId, true).stream()
-                        .anyMatch(vote -> vote.voteId == result.getVoteId(3 - shard));
-                if (isOtherDurable || !isEnabled(Rule.CONDITIONAL_AFTER_DURABLE_VOTES)) {
-                    actions.add(new SendConditionalCommit(new ConditionalCommit(term, attemptId, shard, result)));
-                }
             }
         }
 
@@ -912,8 +992,10 @@ public class TransactionModel {
                 if (outcome == Outcome.REVOKED && !isQuiescing) actions.add(new ReplayRevocation(term, attemptId));
                 if (outcome == Outcome.UNDECIDED) addDecisionActions(actions, term, attemptId);
                 if (outcome == Outcome.UNDECIDED && !isQuiescing) addTimeoutActions(actions, term, attemptId);
-                if (outcome == Outcome.UNDECIDED && getBeginTerm(attemptId) == term)
-                    addFinalPrepareActions(actions, term, attemptId);
+                if (outcome == Outcome.UNDECIDED && getBeginTerm(attemptId) == term && !hasSentPeerRecord(attemptId)) {
+                    if (bounds.maxDeferrals > 0) addFinalPrepareActions(actions, term, attemptId);
+                    getRecordSteps().addSendActions(actions, term, attemptId);
+                }
                 if (!isQuiescing
                         && getBeginTerm(attemptId) == term
                         && (outcome == Outcome.UNDECIDED || !isEnabled(Rule.NO_NOTICE_AFTER_DECISION))) {
@@ -943,13 +1025,24 @@ public class TransactionModel {
             }
         }
 
+        RecordSteps getRecordSteps() {
+            return new RecordSteps(this);
+        }
+
+        boolean hasSentPeerRecord(int attemptId) {
+            return countMessages(message ->
+                            message instanceof RecordOperation sent && sent.attemptId == attemptId && sent.peer != null)
+                    > 0;
+        }
+
         // A watermark states a fact about committed state that stays true, so the actions that use one read that state.
         boolean isKnownResolved(int shard, Attempt attempt) {
             if (wasSent(new FinalizeAcknowledgement(shard, attempt.attemptId))) return true;
             Leader leader = getLeader(shard, getCurrentTerm(shard));
-            Vote vote = (isEnabled(Rule.RESOLVED_WATERMARK_IS_COMMITTED) ? leader.committed : leader.getTail())
-                    .findVote(attempt.attemptId);
+            ShardState state = isEnabled(Rule.RESOLVED_WATERMARK_IS_COMMITTED) ? leader.committed : leader.getTail();
+            Vote vote = state.findVote(attempt.attemptId);
             return !isQuiescing
+                    && (state.findRecord(attempt.attemptId) == null || !isEnabled(Rule.RECORD_HOLDS_WATERMARK))
                     && (vote == null || vote.voteId != attempt.result.getVoteId(shard) || !vote.isPending());
         }
 
@@ -990,10 +1083,9 @@ public class TransactionModel {
         void sendDerivedMessages() {
             for (Message message : network) {
                 if (message instanceof TentativeVote(int shard, Vote vote)) {
-                    for (int term = 1; term <= getCurrentTerm(COORDINATOR); term++) {
-                        if (isOrphan(term, vote.attemptId))
-                            sendMessage(new OrphanRelease(term, vote.attemptId, shard, vote.voteId));
-                    }
+                    sendOrphanReleases(shard, vote.attemptId, vote.voteId);
+                } else if (message instanceof AppendedRecord appended) {
+                    sendOrphanReleases(appended.shard, appended.attemptId, appended.voteId);
                 } else if (message instanceof Notice(int attemptId, Result result)
                         && (wasSent(new CommittedPosition(COORDINATOR, attemptId, 0))
                                 || !isEnabled(Rule.NOTICE_BEGIN_POSITION))
@@ -1004,13 +1096,23 @@ public class TransactionModel {
             }
         }
 
+        void sendOrphanReleases(int shard, int attemptId, int voteId) {
+            for (int term = 1; term <= getCurrentTerm(COORDINATOR); term++)
+                if (isOrphan(term, attemptId)) sendMessage(new OrphanRelease(term, attemptId, shard, voteId));
+        }
+
         // Participant.
 
         void handleRequest(int shard, int term, Request request) {
             ShardState tail = getLeader(shard, term).getTail();
-            if (request.term() < tail.fenceTerm
-                    && isEnabled(request instanceof FinalPrepare ? Rule.FINAL_OBEYS_FENCE : Rule.FENCE)) return;
+            Rule fenceRule = switch (request) {
+                case FinalPrepare _ -> Rule.FINAL_OBEYS_FENCE;
+                case RecordOperation _ -> Rule.RECORD_OBEYS_FENCE;
+                default -> Rule.FENCE;
+            };
+            if (request.term() < tail.fenceTerm && isEnabled(fenceRule)) return;
             int attemptId = request.attemptId();
+            if (tail.findRecord(attemptId) != null && getRecordSteps().handleRequest(shard, term, request)) return;
             Vote vote = tail.findVote(attemptId);
             switch (request) {
                 case Prepare _ -> handlePrepare(shard, term, attemptId, false, 0);
@@ -1019,10 +1121,10 @@ public class TransactionModel {
                             shard,
                             term,
                             attemptId,
-                            isFirstVote(term, prepare.deferral),
+                            isFirstVote(term, prepare.deferral, Rule.FINAL_SAME_TERM, Rule.FINAL_NO_LATER_DROP),
                             isEnabled(Rule.TIMESTAMP_IN_FINAL_PREPARE) ? prepare.timestamp : 0);
                 case Commit commit -> appendEntry(shard, term, resolveVote(shard, tail, vote, commit.result));
-                case ConditionalCommit commit -> handleConditionalCommit(shard, term, commit);
+                case RecordOperation operation -> getRecordSteps().appendRecord(shard, term, operation);
                 case Release _ -> appendEntry(shard, term, resolveVote(shard, tail, vote, Result.ABANDONED));
                 case Finalize finalize -> {
                     var acknowledgement = new FinalizeAcknowledgement(shard, attemptId);
@@ -1057,38 +1159,15 @@ public class TransactionModel {
             }
         }
 
-        /** Waiting for the vote to commit is a later delivery. Readers can see the install, so it is checked like a reply. */
-        void handleConditionalCommit(int shard, int term, ConditionalCommit commit) {
-            Leader leader = getLeader(shard, term);
-            ShardState tail = leader.getTail();
-            Vote vote = tail.findVote(commit.attemptId);
-            if (vote == null || !vote.isPending()) return;
-            if (vote.voteId != commit.result.getVoteId(shard) && isEnabled(Rule.CONDITIONAL_VOTE_ID)) {
-                if (!isEnabled(Rule.CONDITIONAL_KEEPS_OTHER_VOTE))
-                    appendEntry(shard, term, resolveVote(shard, tail, vote, Result.ABANDONED));
-                return;
-            }
-            Vote committedVote = leader.committed.findVote(commit.attemptId);
-            if ((committedVote == null || committedVote.voteId != vote.voteId)
-                    && isEnabled(Rule.CONDITIONAL_WAITS_FOR_VOTE)) return;
-            int timestamp = isEnabled(Rule.TIMESTAMP_IN_CONDITIONAL_COMMIT) ? commit.result.timestamp : vote.timestamp;
-            appendEntry(
-                    shard,
-                    term,
-                    resolveVote(
-                            shard, tail, vote, Result.combineVotes(vote, vote).withTimestamp(timestamp)));
-            sendMessage(new ClientReply(commit.attemptId, commit.result));
-        }
-
         void recordDrop(int shard, int term, int attemptId) {
             setDropTracker(shard, term, getDropTracker(shard, term).dropVote(attemptId));
         }
 
         /** Returns whether the leader of {@code term} would still hold any vote that was cast since {@code deferral}. */
-        boolean isFirstVote(int term, Deferral deferral) {
-            return (deferral.term == term || !isEnabled(Rule.FINAL_SAME_TERM))
+        boolean isFirstVote(int term, Deferral deferral, Rule termRule, Rule dropRule) {
+            return (deferral.term == term || !isEnabled(termRule))
                     && (getDropTracker(deferral.shard, term).highestDroppedIndex <= deferral.index
-                            || !isEnabled(Rule.FINAL_NO_LATER_DROP));
+                            || !isEnabled(dropRule));
         }
 
         /** With {@code isLastAgent}, a yes vote is followed at once by the entry that installs it. */
@@ -1111,17 +1190,38 @@ public class TransactionModel {
                 }
                 return;
             }
-            int voteCount = countMessages(message -> message instanceof TentativeVote tentative
-                    && tentative.shard == shard
-                    && tentative.vote.attemptId == attemptId
-                    && tentative.vote.voteId / 10 == term);
-            if (voteCount >= MAX_VOTES_PER_ATTEMPT_AND_TERM && !isQuiescing) return;
-            Reason reason = tail.markOwner != 0 && (!isLastAgent || isEnabled(Rule.FINAL_OBEYS_MARK))
-                    ? Reason.CONFLICT
-                    : countWrites(tail.value, PLAIN_WRITER) > 0 ? Reason.CONDITION_FAILED : Reason.YES;
+            boolean hasConflict = (tail.markOwner != 0 && (!isLastAgent || isEnabled(Rule.FINAL_OBEYS_MARK)))
+                    || (!tail.records.isEmpty() && isEnabled(Rule.RECORD_EXCLUDES_VOTES));
+            appendVote(
+                    shard,
+                    term,
+                    attemptId,
+                    hasConflict ? Reason.CONFLICT : tail.evaluateCondition(),
+                    isLastAgent,
+                    minTimestamp);
+        }
+
+        /** Returns 0 if the leader has reached the bound on its votes and records for the attempt. */
+        int assignVoteId(int shard, int term, int attemptId) {
+            int lastVoteId = 10 * term;
+            for (Message message : network) {
+                int voteId = switch (message) {
+                    case TentativeVote sent
+                    when sent.shard == shard && sent.vote.attemptId == attemptId -> sent.vote.voteId;
+                    case AppendedRecord sent when sent.shard == shard && sent.attemptId == attemptId -> sent.voteId;
+                    default -> 0;
+                };
+                if (voteId / 10 == term) lastVoteId = Math.max(lastVoteId, voteId);
+            }
+            return lastVoteId % 10 >= MAX_VOTES_PER_ATTEMPT_AND_TERM && !isQuiescing ? 0 : lastVoteId + 1;
+        }
+
+        void appendVote(int shard, int term, int attemptId, Reason reason, boolean isLastAgent, int minTimestamp) {
+            ShardState tail = getLeader(shard, term).getTail();
+            int voteId = assignVoteId(shard, term, attemptId);
+            if (voteId == 0) return;
             int timestamp = reason == Reason.YES ? Math.max(minTimestamp, computeNextTimestamp(shard, term)) : 0;
-            var vote = new Vote(
-                    attemptId, 10 * term + voteCount + 1, reason, tail.value, Resolution.UNRESOLVED, timestamp);
+            var vote = new Vote(attemptId, voteId, reason, tail.value, Resolution.UNRESOLVED, timestamp);
             ShardState state = tail.setVote(attemptId, vote)
                     .setTimestamps(tail.timestamps.advanceTo(timestamp))
                     .setItem(tail.value, reason == Reason.YES ? attemptId : tail.markOwner);
@@ -1185,6 +1285,9 @@ public class TransactionModel {
             int timestamp = state.markOwner != 0 && isEnabled(Rule.TIMESTAMP_RESOLVED_BELOW_PENDING_VOTE)
                     ? state.findVote(state.markOwner).timestamp - 1
                     : state.timestamps.last;
+            for (LoggedRecord logged : state.records)
+                if (isEnabled(Rule.TIMESTAMP_RESOLVED_BELOW_RECORD))
+                    timestamp = Math.min(timestamp, logged.timestamp - 1);
             if (timestamp <= resolvedTimestamps[shard]) return;
             resolvedTimestamps = resolvedTimestamps.clone();
             resolvedTimestamps[shard] = timestamp;
@@ -1196,13 +1299,25 @@ public class TransactionModel {
             return term == getCurrentTerm(shard) || !isEnabled(Rule.READ_CONFIRMS_TERM);
         }
 
+        /** Returns the attempt whose vote or prepared record marks the item for readers, or 0. */
+        int getMarkOwner(int shard, int term) {
+            ShardState tail = getLeader(shard, term).getTail();
+            for (LoggedRecord logged : tail.records) {
+                if (getRecordSteps().findPreparedVote(shard, term, logged) != null
+                        && isEnabled(Rule.PEER_READ_WAITS_FOR_MARK)) return logged.attemptId;
+            }
+            return tail.markOwner;
+        }
+
         void addReadActions(List<Action> actions, int shard) {
             ReadProgress read = reads[shard];
             boolean isSingle = bounds.reader == ReaderMode.SINGLE;
             if (isSingle && read.passCount == 1) {
-                boolean isResolved = read.awaitedAttemptId == 0
-                        || getLeader(shard, read.term).getTail().markOwner != read.awaitedAttemptId;
-                if (isResolved || !isEnabled(Rule.READ_WAITS_FOR_MARK)) actions.add(new FinishRead(shard, read.term));
+                boolean isResolved =
+                        read.awaitedAttemptId == 0 || getMarkOwner(shard, read.term) != read.awaitedAttemptId;
+                if ((isResolved || !isEnabled(Rule.READ_WAITS_FOR_MARK))
+                        && !getRecordSteps().blocksReads(shard, read.term))
+                    actions.add(new FinishRead(shard, read.term));
                 return;
             }
             if (!isSingle && read.passCount == 0 && !isEnabled(Rule.FIRST_PASS_AT_LEADER)) {
@@ -1214,17 +1329,19 @@ public class TransactionModel {
             }
             for (int term = 1; term <= getCurrentTerm(shard); term++) {
                 ShardState tail = getLeader(shard, term).getTail();
+                boolean isUnmarked =
+                        getMarkOwner(shard, term) == 0 && !getRecordSteps().blocksReads(shard, term);
                 // The first pass confirms nothing, so a deposed leader can answer it from a tail that never commits.
                 boolean canStart = isSingle
                         ? requiredWriters < 0 && canConfirmTerm(shard, term)
-                        : tail.markOwner == 0 || !isEnabled(Rule.FIRST_PASS_WAITS_FOR_MARK);
+                        : isUnmarked || !isEnabled(Rule.FIRST_PASS_WAITS_FOR_MARK);
                 if (read.passCount == 0 && canStart) actions.add(new StartRead(shard, term));
                 if (!isSingle
                         && read.passCount == 1
                         && canConfirmTerm(shard, term)
                         && (read.term == term || read.term == 0 || !isEnabled(Rule.SECOND_PASS_SAME_TERM))
                         && (reads[3 - shard].passCount > 0 || !isEnabled(Rule.SECOND_PASS_AFTER_BARRIER))
-                        && (tail.markOwner == 0 || !isEnabled(Rule.SECOND_PASS_MARK_CHECK))
+                        && (isUnmarked || !isEnabled(Rule.SECOND_PASS_MARK_CHECK))
                         && (getHistoryLength(tail.value) <= getHistoryLength(read.firstValue)
                                 || !isEnabled(Rule.SECOND_PASS_COMPARISON))) {
                     actions.add(new FinishRead(shard, term));
@@ -1283,8 +1400,9 @@ public class TransactionModel {
                     for (Message message : network) {
                         if (message instanceof Request request && canHaveEffect(shard, tail, request))
                             actions.add(new Deliver(shard, term, request));
-                        if (canDefer
-                                && message instanceof Prepare prepare
+                        if (message instanceof Prepare prepare
+                                && (canDefer || (bounds.isHot(shard) && !hasDeferred(shard, term, prepare.attemptId)))
+                                && tail.findRecord(prepare.attemptId) == null
                                 && prepare.term >= tail.fenceTerm
                                 && tail.findVote(prepare.attemptId) == null) {
                             actions.add(new Defer(shard, term, prepare.attemptId));
@@ -1296,7 +1414,12 @@ public class TransactionModel {
                             actions.add(new DropVote(shard, term, vote.attemptId));
                         }
                     }
-                    if (shard == 1 && bounds.hasPlainWrite && !isPlainWriteSubmitted && tail.markOwner == 0)
+                    getRecordSteps().addParticipantActions(actions, shard, term);
+                    if (shard == 1
+                            && bounds.hasPlainWrite
+                            && !isPlainWriteSubmitted
+                            && tail.markOwner == 0
+                            && (tail.records.isEmpty() || !isEnabled(Rule.RECORD_EXCLUDES_PLAIN_WRITES)))
                         actions.add(new WritePlain(term));
                     if (bounds.clockSeed != 0 && readLaterClock(shard, term) > tail.timestamps.last)
                         actions.add(new AdvanceTimestamp(shard, term));
@@ -1305,14 +1428,24 @@ public class TransactionModel {
             return actions;
         }
 
+        boolean hasDeferred(int shard, int term, int attemptId) {
+            return countMessages(message -> message instanceof Deferral sent
+                            && sent.shard == shard
+                            && sent.term == term
+                            && sent.attemptId == attemptId)
+                    > 0;
+        }
+
         /** Excludes deliveries that {@link #handleRequest} would ignore. Affects only the speed of the search. */
         boolean canHaveEffect(int shard, ShardState tail, Request request) {
+            boolean hasEntry =
+                    tail.findVote(request.attemptId()) != null || tail.findRecord(request.attemptId()) != null;
             return switch (request) {
                 case Prepare _, Query _, Finalize _ -> true;
                 case FinalPrepare prepare -> prepare.deferral.shard == shard;
-                case Commit _, Release _ -> tail.findVote(request.attemptId()) != null;
-                case ConditionalCommit commit -> commit.shard == shard && tail.findVote(request.attemptId()) != null;
-                case OrphanRelease orphan -> orphan.shard == shard && tail.findVote(request.attemptId()) != null;
+                case RecordOperation operation -> operation.deferral.shard == shard && !hasEntry;
+                case Commit _, Release _ -> hasEntry;
+                case OrphanRelease orphan -> orphan.shard == shard && hasEntry;
             };
         }
 
@@ -1339,7 +1472,13 @@ public class TransactionModel {
                 case ReleaseEarly(int term, int attemptId) -> sendMessage(new Release(term, attemptId));
                 case Abandon(int term, int attemptId) -> decideAttempt(term, attemptId, Result.ABANDONED);
                 case SendNotice(int attemptId, Result result) -> sendMessage(new Notice(attemptId, result));
-                case SendConditionalCommit(ConditionalCommit commit) -> sendMessage(commit);
+                case SendRecord(RecordOperation operation) -> sendMessage(operation);
+                case PrepareRecord(int shard, int term, int attemptId) ->
+                    getRecordSteps().prepareRecord(shard, term, attemptId);
+                case RejectRecord(int shard, int term, int attemptId) ->
+                    getRecordSteps().rejectRecord(shard, term, attemptId);
+                case DeliverPeerVote(int shard, int term, Vote vote) ->
+                    getRecordSteps().handlePeerVote(shard, term, vote);
                 case Defer(int shard, int term, int attemptId) -> {
                     sendMessage(new Deferral(shard, attemptId, term, getDropTracker(shard, term).deferralCount));
                     setDropTracker(shard, term, getDropTracker(shard, term).addDeferral());
@@ -1380,7 +1519,7 @@ public class TransactionModel {
                 }
                 case StartRead(int shard, int term) -> {
                     ShardState tail = getLeader(shard, term).getTail();
-                    setReadProgress(shard, new ReadProgress(1, term, tail.markOwner, tail.value));
+                    setReadProgress(shard, new ReadProgress(1, term, getMarkOwner(shard, term), tail.value));
                 }
                 case ReadFollower(int shard, long value) -> setReadProgress(shard, new ReadProgress(1, 0, 0, value));
                 case FinishRead(int shard, int term) -> finishRead(shard, term);
@@ -1396,7 +1535,9 @@ public class TransactionModel {
             }
             for (Vote vote : after.votes) {
                 boolean isNew = before.findVote(vote.attemptId) == null;
-                if ((isNew || vote.isPending()) && vote.baseValue != after.value) {
+                boolean isRejectedRecord = before.findRecord(vote.attemptId) != null && vote.reason == Reason.CONFLICT;
+                if ((isNew && !isRejectedRecord && vote.baseValue != before.value)
+                        || (vote.isPending() && vote.baseValue != after.value)) {
                     throw new InvariantViolation(
                             "condition on a value that is not the committed one: shard=%d, %s, value=%d",
                             shard, vote, after.value);
@@ -1441,6 +1582,8 @@ public class TransactionModel {
                 } else if (message instanceof ReadReply(int shard, long value)) {
                     readValues[shard] = value;
                     checkRead(shard, value);
+                } else if (message instanceof PreparedRecord prepared) {
+                    getRecordSteps().checkStableVote(prepared);
                 }
             }
             for (int token = 1; token <= bounds.tokenCount; token++) {
@@ -1493,9 +1636,11 @@ public class TransactionModel {
             if (reply.result.outcome != Outcome.COMMITTED) return;
             for (int shard : PARTICIPANTS) {
                 ShardState state = getCommittedState(shard);
-                if (countWrites(state.value, token) == 0 && state.markOwner != reply.attemptId) {
+                if (countWrites(state.value, token) == 0
+                        && state.markOwner != reply.attemptId
+                        && state.findRecord(reply.attemptId) == null) {
                     throw new InvariantViolation(
-                            "atomicity: %s, but shard=%d has neither the write nor its mark", reply, shard);
+                            "atomicity: %s, but shard=%d has neither the write, its mark nor its record", reply, shard);
                 }
             }
         }
@@ -1527,6 +1672,8 @@ public class TransactionModel {
                 if (message instanceof Release
                         || message instanceof Notice
                         || message instanceof TentativeVote
+                        || message instanceof AppendedRecord
+                        || message instanceof PreparedRecord
                         || message instanceof CommittedPosition
                         || message instanceof ClientReply) state.sendMessage(message);
             }
@@ -1539,8 +1686,8 @@ public class TransactionModel {
                     "no quiescence after %d rounds: %s, %s, %s",
                     MAX_QUIESCENCE_ROUNDS,
                     state.getCommittedState(0).attempts,
-                    state.getCommittedState(1).votes,
-                    state.getCommittedState(2).votes);
+                    state.getCommittedState(1),
+                    state.getCommittedState(2));
         }
 
         void runRetransmissionRound() {
@@ -1550,6 +1697,7 @@ public class TransactionModel {
             requests.removeIf(
                     request -> request instanceof Finalize finalize && finalize.result.outcome != Outcome.COMMITTED);
             for (int shard : PARTICIPANTS) {
+                getRecordSteps().runRequiredSteps(shard);
                 for (Request request : requests) handleRequest(shard, getCurrentTerm(shard), request);
                 for (Vote vote : getCommittedState(shard).votes) {
                     if (isOrphan(term, vote.attemptId))
@@ -1578,6 +1726,7 @@ public class TransactionModel {
         boolean isQuiescent() {
             for (int shard : PARTICIPANTS) {
                 if (getCommittedState(shard).markOwner != 0
+                        || !getCommittedState(shard).records.isEmpty()
                         || !getCommittedState(shard).votes.isEmpty()) return false;
             }
             return getCommittedState(COORDINATOR).attempts.stream().allMatch(Attempt::hasEnd);
@@ -1637,6 +1786,7 @@ public class TransactionModel {
     static Counterexample runSchedule(long seed, Set<Rule> rules) {
         var random = new SplittableRandom(seed);
         int tokenCount = 1 + random.nextInt(3);
+        int hotShards = HOT_SHARD_SETS[(int) (seed % HOT_SHARD_SETS.length)];
         var bounds = new Bounds(
                 "random",
                 tokenCount,
@@ -1649,16 +1799,19 @@ public class TransactionModel {
                 ReaderMode.values()[random.nextInt(3)],
                 false,
                 random.nextInt(3) == 0,
-                random.nextInt(7),
+                hotShards == 0 || random.nextInt(4) == 0 ? random.nextInt(7) : 0,
+                hotShards,
                 seed);
         var state = new ModelState(bounds, rules);
         var trace = new ArrayList<Action>();
         long weightSeed = random.nextLong();
         int stepCount = 10 + random.nextInt(MAX_SCHEDULE_STEPS - 9);
+        int setupStepCount = hotShards == 0 ? 0 : random.nextInt(MAX_SETUP_STEPS);
         try {
             for (int step = 0; step < stepCount; step++) {
                 if (random.nextInt(25) == 0) weightSeed = random.nextLong();
                 List<Action> actions = state.listActions();
+                if (step < setupStepCount) actions.removeIf(action -> preventsRecords(bounds, action));
                 int[] weights = new int[actions.size()];
                 int totalWeight = 0;
                 for (int index = 0; index < weights.length; index++) {
@@ -1676,7 +1829,7 @@ public class TransactionModel {
                     next = state.applyAction(actions.get(index));
                     if (next == state) trace.removeLast();
                 }
-                if (next == state) break;
+                if (next == state && step >= setupStepCount) break;
                 state = next;
             }
             state.checkLiveness();
@@ -1684,6 +1837,15 @@ public class TransactionModel {
         } catch (InvariantViolation violation) {
             return new Counterexample(bounds, trace, violation.getMessage(), OptionalLong.of(seed));
         }
+    }
+
+    /** A schedule with hot items omits these actions at first, so that it reaches several records of one item. */
+    static boolean preventsRecords(Bounds bounds, Action action) {
+        return switch (action) {
+            case Deliver(int shard, int _, Prepare _) -> bounds.isHot(shard);
+            case ReleaseEarly _, RejectRecord _, Revoke _, Failover _, StartRead _, WritePlain _ -> true;
+            default -> false;
+        };
     }
 
     static int computeWeight(long weightSeed, Action action) {
@@ -1694,6 +1856,7 @@ public class TransactionModel {
         };
         int weight = 1 << (2 * Math.floorMod(mixHash(weightSeed, category), 4));
         return action instanceof Failover
+                        || action instanceof RejectRecord
                         || action instanceof ReleaseEarly
                         || action instanceof Revoke
                         || action instanceof AdvanceTimestamp
