@@ -144,6 +144,7 @@ class ArchitectureTest {
                         "loop",
                         "contention",
                         "changelog",
+                        "packing",
                         "protocol",
                         "support"),
                 Set.of("ShardLeader"));

@@ -107,6 +107,38 @@ public final class ByteWriter {
         return value == null ? writeByte(0) : writeVarint(value.length + 1L).writeRaw(value, 0, value.length);
     }
 
+    /**
+     * Replaces the one-byte placeholder at {@code offset} by a varint: the count of the bytes after it, plus {@code addend}.
+     * Returns the new offset of those bytes.
+     */
+    public int overwriteLength(int offset, int addend) {
+        int value = length - offset - 1 + addend;
+        int varintLength = (Integer.SIZE - Integer.numberOfLeadingZeros(value | 1) + 6) / 7;
+        resizeRange(offset, 1, varintLength);
+        for (int index = 0; index < varintLength - 1; index++, value >>>= 7) {
+            array[offset + index] = (byte) (value | 0x80);
+        }
+        array[offset + varintLength - 1] = (byte) value;
+        return offset + varintLength;
+    }
+
+    /** Changes the size of the range at {@code offset}, whose content is then undefined, and moves the bytes after it. */
+    public void resizeRange(int offset, int oldCount, int newCount) {
+        ensureCapacity(newCount - oldCount);
+        if (newCount != oldCount && offset + oldCount < length) {
+            System.arraycopy(array, offset + oldCount, array, offset + newCount, length - offset - oldCount);
+        }
+        length += newCount - oldCount;
+    }
+
+    /** Discards all bytes, and the backing array if it exceeds {@code maxCapacity}. */
+    public void clear(int maxCapacity) {
+        length = 0;
+        if (array.length > maxCapacity) {
+            array = new byte[0];
+        }
+    }
+
     /** Makes room for {@code count} further bytes in the backing array. */
     public void ensureCapacity(int count) {
         if (array.length - length < count) {

@@ -82,6 +82,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
             RequestMemory memory,
             CommitWatches watches,
             ByteWriter scratch,
+            ByteWriter batchBuffer,
             MessageSender sender,
             Supplier<TransactionSettings> settings,
             LeaderRoles roles,
@@ -109,6 +110,7 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
         state = new ShardState(
                 replica.getShard(),
                 store,
+                batchBuffer,
                 new TokenLedger(ledgerPages, store, settings.get().tokenRetentionMillis()),
                 listener,
                 isVersion6Active);

@@ -21,7 +21,7 @@ class InFlightCollectionsTest {
     void retainedEntriesBehaveLikeASortedMapWhileTheLogArrayIsReused() {
         record Expected(long term, long tag, int firstByte, int length) {}
         Random random = new Random(1);
-        var entries = new RetainedEntries();
+        var entries = new RetainedEntries(new ByteWriter(0));
         var expected = new TreeMap<Long, Expected>();
         byte[] logArray = new byte[1 << 16];
         long lastIndex = 0;

@@ -1,8 +1,5 @@
 package wold.raft.log;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +11,7 @@ import wold.runtime.CacheLines;
 import wold.runtime.Invariants;
 
 /**
- * The entries after {@code baseIndex}, contiguous in one array. An entry is a four-byte header (length and kind) and
+ * The entries after {@code baseIndex}, contiguous in one array. An entry is an {@link EntryHeader} and
  * its body. Terms are stored once per run of entries. A replay can {@link #evictEntries evict} the first entries from that array.
  *
  * <p>A <i>span</i> is the encoding that append messages and WAL records share: the previous index and term, then for
@@ -26,10 +23,6 @@ public final class RaftLog {
     public static final int CONFIGURATION = 2;
     public static final long UNKNOWN = -1;
 
-    private static final VarHandle HEADER = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-    private static final int HEADER_BYTES = Integer.BYTES;
-    private static final int KIND_BITS = 2;
-    private static final int KIND_MASK = (1 << KIND_BITS) - 1;
     private static final int INITIAL_BYTES = 256;
     private static final int INITIAL_ENTRIES = 16;
     private static final int MAX_IDLE_CAPACITY_BYTES = 64 << 10;
@@ -147,11 +140,17 @@ public final class RaftLog {
 
     /** Appends the content of {@code body} as one entry, and returns its index. */
     public long appendEntry(long term, int kind, ByteWriter body) {
+        return appendEntry(term, kind, body, false);
+    }
+
+    /** {@code allowsShortHeader} needs cluster version 6. */
+    public long appendEntry(long term, int kind, ByteWriter body, boolean allowsShortHeader) {
         int length = body.getLength();
-        ensureCapacity(HEADER_BYTES + length);
-        HEADER.set(bytes, getArrayIndex(tailOffset), (length << KIND_BITS) | kind);
-        System.arraycopy(body.getArray(), 0, bytes, getArrayIndex(tailOffset) + HEADER_BYTES, length);
-        registerEntry(term, kind, length);
+        ensureCapacity(EntryHeader.MAX_BYTES + length);
+        int offset = getArrayIndex(tailOffset);
+        int headerBytes = EntryHeader.writeHeader(bytes, offset, kind, length, allowsShortHeader);
+        System.arraycopy(body.getArray(), 0, bytes, offset + headerBytes, length);
+        registerEntry(term, kind, headerBytes, length);
         return lastIndex;
     }
 
@@ -174,12 +173,9 @@ public final class RaftLog {
         long startOffset = getEndOffset(index - 1);
         if (startOffset < heapOffset) {
             evicted.readBytes(startOffset, (int) getByteCount(index - 1, index), reader);
-            return (int) HEADER.get(reader.getArray(), reader.skip(HEADER_BYTES)) & KIND_MASK;
+            return EntryHeader.openBody(reader.getArray(), reader.getPosition(), reader);
         }
-        int offset = getArrayIndex(startOffset);
-        int header = (int) HEADER.get(bytes, offset);
-        reader.wrap(bytes, offset + HEADER_BYTES, header >>> KIND_BITS);
-        return header & KIND_MASK;
+        return EntryHeader.openBody(bytes, getArrayIndex(startOffset), reader);
     }
 
     public void writeSpan(ByteWriter writer, long previousIndex, long endIndex) {
@@ -227,7 +223,8 @@ public final class RaftLog {
             int offset = runs.skip(byteCount);
             int endOffset = offset + byteCount;
             while (offset < endOffset && index < lastIndex && getTerm(index + 1) == term) {
-                offset += HEADER_BYTES + ((int) HEADER.get(runs.getArray(), offset) >>> KIND_BITS);
+                offset += EntryHeader.getHeaderBytes(runs.getArray(), offset)
+                        + EntryHeader.getBodyLength(runs.getArray(), offset);
                 index++;
             }
             if (offset < endOffset) {
@@ -351,18 +348,19 @@ public final class RaftLog {
         ensureCapacity(endOffset - startOffset);
         System.arraycopy(source, startOffset, bytes, getArrayIndex(tailOffset), endOffset - startOffset);
         for (int offset = startOffset; offset < endOffset; ) {
-            int header = (int) HEADER.get(source, offset);
-            int length = header >>> KIND_BITS;
-            offset += HEADER_BYTES + length;
+            int kind = EntryHeader.getKind(source, offset);
+            int headerBytes = EntryHeader.getHeaderBytes(source, offset);
+            int length = EntryHeader.getBodyLength(source, offset);
+            offset += headerBytes + length;
             if (offset > endOffset || offset < 0) {
                 throw new DecodingException("entry length=" + length + " exceeds its run, index=" + (lastIndex + 1));
             }
-            registerEntry(term, header & KIND_MASK, length);
+            registerEntry(term, kind, headerBytes, length);
         }
     }
 
     /** Indexes the entry that has been written at {@code tailOffset}. */
-    private void registerEntry(long term, int kind, int length) {
+    private void registerEntry(long term, int kind, int headerBytes, int length) {
         if (term != lastTerm) {
             if (term < lastTerm) {
                 throw Invariants.createViolation(
@@ -372,10 +370,10 @@ public final class RaftLog {
         }
         if (kind == CONFIGURATION) {
             configurations.add(Configuration.readFrom(
-                    new ByteReader(bytes).wrap(bytes, getArrayIndex(tailOffset) + HEADER_BYTES, length)));
+                    new ByteReader(bytes).wrap(bytes, getArrayIndex(tailOffset) + headerBytes, length)));
             hasConfigurationChanged = true;
         }
-        tailOffset += HEADER_BYTES + length;
+        tailOffset += headerBytes + length;
         int offsetIndex = (int) (++lastIndex - originIndex);
         if (offsetIndex == endOffsets.length) {
             endOffsets = Arrays.copyOf(endOffsets, 2 * offsetIndex);

@@ -256,7 +256,7 @@ public final class Leader {
     }
 
     public long endEntry(int kind, boolean isUrgent) {
-        long index = log.appendEntry(group.getTerm(), kind, loop.entryWriter);
+        long index = log.appendEntry(group.getTerm(), kind, loop.entryWriter, loop.placement.isVersion6Active());
         if (isUrgent) {
             loop.lastWriteNanos = loop.nowNanos;
             expediteEntries();

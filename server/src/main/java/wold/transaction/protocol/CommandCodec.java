@@ -38,7 +38,11 @@ public final class CommandCodec {
         FINISH_SPLIT,
         SET_INDEX,
         DROP_INDEXES,
-        RETIRE_IDS
+        RETIRE_IDS,
+        // These need cluster version 6, and are the forms of wold.transaction.packing.EntryPacker.
+        PACKED_VOTE,
+        PACKED_DECISION,
+        PACKED_RESOLVE
     }
 
     private static final Type[] TYPES = Type.values();
@@ -153,15 +157,21 @@ public final class CommandCodec {
             long timestamp,
             int recordCount,
             List<Integer> writeUnits) {
-        FieldCodec.writeReasons(writeType(writer, Type.VOTE), reasons);
-        FieldCodec.writePosition(writer, attempt);
-        writeLeadingTimestamp(writer, timestamp);
+        writeVotePrefix(writer, attempt, reasons, timestamp);
         if (timestamp != NO_TIMESTAMP && writeUnits.isEmpty()) {
             writer.writeVarint(recordCount);
         } else if (timestamp != NO_TIMESTAMP) {
             FieldCodec.writeIntegers(writer.writeVarint(recordCount | WRITE_UNITS_FLAG), writeUnits);
         }
         return writer;
+    }
+
+    /** Writes a vote up to its counts. */
+    public static ByteWriter writeVotePrefix(
+            ByteWriter writer, Position attempt, List<Reason> reasons, long timestamp) {
+        FieldCodec.writeReasons(writeType(writer, Type.VOTE), reasons);
+        FieldCodec.writePosition(writer, attempt);
+        return writeLeadingTimestamp(writer, timestamp);
     }
 
     /** Skips the record count and the write units that follow the {@code timestamp} of a vote. They outlast the changes, which a resolved vote lacks. */

@@ -81,6 +81,13 @@ public record ItemChange(
         return changes;
     }
 
+    /** Advances past the capture, if any, of a change whose second field is {@code unitsAndFlag}. */
+    public static void skipCapture(ByteReader reader, int unitsAndFlag) {
+        if ((unitsAndFlag & CAPTURE_FLAG) != 0) {
+            Capture.skipCapture(reader);
+        }
+    }
+
     /** Copies the writes straight from their encoding into {@code store}. Returns whether any has a capture. */
     public static boolean installAll(ByteReader reader, ShardStore store, IntPredicate isTableDropped) {
         byte[] encoded = reader.getArray();

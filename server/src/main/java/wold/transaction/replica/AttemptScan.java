@@ -10,8 +10,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.item.KeyLayout;
 import wold.time.TimestampClock;
+import wold.transaction.packing.EntryUnpacker;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
@@ -81,12 +83,8 @@ public final class AttemptScan {
             }
             case BEGIN ->
                 attemptsByIndex.put(index, new StoredAttempt(term, index, CommandCodec.readBegin(command), null));
-            case DECISION -> {
-                Command.Decision decision = CommandCodec.readDecision(command);
-                attemptsByIndex.computeIfPresent(
-                        decision.beginIndex(),
-                        (_, stored) -> new StoredAttempt(stored.term(), stored.index(), stored.begin(), decision));
-            }
+            case DECISION -> decideAttempt(CommandCodec.readDecision(command));
+            case PACKED_DECISION -> decideAttempt(EntryUnpacker.readDecision(index, command));
             case END ->
                 Arrays.stream(CommandCodec.readIndexes(command))
                         .forEach(beginIndex -> selectBegin(attemptsByIndex.remove(beginIndex), true));
@@ -94,12 +92,36 @@ public final class AttemptScan {
                 Resolution resolution = CommandCodec.isYesVote(command) ? Resolution.PENDING : Resolution.RELEASED;
                 votesByIndex.put(index, new StoredVote(term, index, CommandCodec.readVote(command), resolution));
             }
+            case PACKED_VOTE -> addPackedVote(term, index, command);
+            case PACKED_RESOLVE -> resolveVote(EntryUnpacker.readResolve(index, command));
             case RESOLVE -> resolveVote(CommandCodec.readResolve(command));
             case DROP_VOTES ->
                 Arrays.stream(CommandCodec.readIndexes(command))
                         .forEach(voteIndex -> selectVote(votesByIndex.remove(voteIndex), true));
             default -> {}
         }
+    }
+
+    private void decideAttempt(Command.Decision decision) {
+        attemptsByIndex.computeIfPresent(
+                decision.beginIndex(),
+                (_, stored) -> new StoredAttempt(stored.term(), stored.index(), stored.begin(), decision));
+    }
+
+    /** The log may have lost the references of its first votes, which then lack changes like those that the state has resolved. */
+    private void addPackedVote(long term, long index, ByteReader body) {
+        StoredVote stored = votesByIndex.get(index);
+        Command.Vote vote = stored != null && stored.resolution() == Resolution.PENDING
+                ? stored.vote()
+                : CommandCodec.readVote(EntryUnpacker.unpackVote(index, body, this::findChanges, new ByteWriter(0)));
+        votesByIndex.put(index, new StoredVote(term, index, vote, Resolution.PENDING));
+    }
+
+    private @Nullable ByteReader findChanges(long voteIndex) {
+        StoredVote stored = votesByIndex.get(voteIndex);
+        return stored == null || stored.vote().changes().length == 0
+                ? null
+                : new ByteReader(stored.vote().changes());
     }
 
     private void applyClockEntry() {

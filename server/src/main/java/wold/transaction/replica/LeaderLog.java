@@ -2,6 +2,7 @@ package wold.transaction.replica;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -13,6 +14,7 @@ import wold.runtime.PeerStatus;
 import wold.time.ClusterClock;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
+import wold.transaction.packing.EntryPacker;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
@@ -71,6 +73,9 @@ public abstract class LeaderLog {
     /** The lowest index that any waiter needs, so that progress short of it reads no waiter. */
     private long firstAwaitedIndex = Long.MAX_VALUE;
 
+    private final EntryPacker packer = new EntryPacker();
+    private @Nullable ByteWriter openVote;
+    private boolean packsEntries;
     private boolean serving = true;
 
     LeaderLog(
@@ -128,7 +133,19 @@ public abstract class LeaderLog {
     }
 
     public long appendCommand(Command command, boolean urgent) {
-        CommandCodec.writeCommand(replica.beginEntry(), command);
+        ByteWriter entry = replica.beginEntry();
+        CommandCodec.writeCommand(entry, command);
+        return endEntry(entry, urgent);
+    }
+
+    public abstract boolean isVersion6Active();
+
+    private long endEntry(ByteWriter entry, boolean urgent) {
+        // A node's map can return to an earlier version in a recovery, and the packer must still see every entry.
+        packsEntries = packsEntries || isVersion6Active();
+        if (packsEntries) {
+            packer.packEntry(replica.getLastIndex() + 1, entry);
+        }
         return replica.endEntry(urgent);
     }
 
@@ -139,12 +156,12 @@ public abstract class LeaderLog {
 
     /** Starts a yes vote. The caller writes its changes, and then calls {@link #endVote}. */
     public ByteWriter beginYesVote(Position attempt, long timestamp, int recordCount, List<Integer> writeUnits) {
-        return CommandCodec.writeVoteHeader(
-                replica.beginEntry(), attempt, List.of(), timestamp, recordCount, writeUnits);
+        openVote = replica.beginEntry();
+        return CommandCodec.writeVoteHeader(openVote, attempt, List.of(), timestamp, recordCount, writeUnits);
     }
 
     public long endVote() {
-        return replica.endEntry(true);
+        return endEntry(Objects.requireNonNull(openVote), true);
     }
 
     ByteReader readUnappliedCommand(long index) {

@@ -3,13 +3,14 @@ package wold.transaction.replica;
 import java.util.ArrayList;
 import java.util.List;
 import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
 import wold.runtime.CacheLines;
 import wold.runtime.Invariants;
 
 /**
  * Applied log entries that later entries refer to, by index. Each stays encoded and has a tag, whose meaning the caller
- * defines. The entries of one apply batch form a segment, which reads them from the log's own array during the batch and
- * copies only what remains at its end. So an entry costs no object, and one that is consumed in its batch no copy.
+ * defines. The entries of one apply batch form a segment, which keeps them in a reused buffer during the batch and
+ * copies only what remains at its end. So an entry costs no object.
  */
 public final class RetainedEntries {
     /** The tag of an index without an entry. */
@@ -17,6 +18,7 @@ public final class RetainedEntries {
 
     private static final int MAX_SEGMENT_ENTRIES = 2048;
     private static final int PREFETCHED_SEGMENT_COUNT = 4;
+    private static final int MAX_BATCH_BYTES = 512 << 10;
 
     public record Entry(long term, long index, long tag, ByteReader body) {}
 
@@ -75,7 +77,7 @@ public final class RetainedEntries {
     /** In index order. */
     private final List<Segment> segments = new ArrayList<>();
 
-    /** The number of last segments that refer to the caller's arrays. */
+    /** The number of last segments that refer to an array of {@link #batchBuffer}. */
     private int openSegmentCount;
 
     /** The position in {@code segments} and the slot of the entry that {@link #seekEntry} found last. */
@@ -83,27 +85,46 @@ public final class RetainedEntries {
 
     private int slot;
 
+    private final ByteWriter batchBuffer;
+
+    public RetainedEntries(ByteWriter batchBuffer) {
+        this.batchBuffer = batchBuffer;
+    }
+
+    /** Returns the buffer to which the next body can be appended, so that {@link #addEntry} does not copy it. */
+    ByteWriter getBatchBuffer() {
+        if (batchBuffer.getLength() > MAX_BATCH_BYTES) {
+            endBatch();
+        }
+        return batchBuffer;
+    }
+
     /**
-     * Retains the remaining bytes of {@code body}, whose array must not change before {@link #endBatch}.
+     * Retains the remaining bytes of {@code body}.
      *
      * @param index above every index that was added before
      * @param batchEndIndex an estimate of the last index that is added before {@link #endBatch}
      */
     @SuppressWarnings("ReferenceEquality")
     public void addEntry(long term, long index, long tag, ByteReader body, long batchEndIndex) {
+        int offset = body.getPosition();
+        if (body.getArray() != batchBuffer.getArray()) {
+            offset = getBatchBuffer().getLength();
+            batchBuffer.writeRaw(body.getArray(), body.getPosition(), body.getRemaining());
+        }
         Segment segment = openSegmentCount > 0 ? segments.getLast() : null;
         if (segment == null
                 || segment.term != term
-                || segment.bytes != body.getArray()
+                || segment.bytes != batchBuffer.getArray()
                 || index - segment.firstIndex >= segment.words.length / 2) {
             segment = new Segment(
-                    term, index, Math.clamp(batchEndIndex - index + 1, 1, MAX_SEGMENT_ENTRIES), body.getArray());
+                    term, index, Math.clamp(batchEndIndex - index + 1, 1, MAX_SEGMENT_ENTRIES), batchBuffer.getArray());
             segments.add(segment);
             openSegmentCount++;
         }
         int newSlot = segment.getSlot(index);
         segment.setTag(newSlot, tag);
-        segment.setBounds(newSlot, body.getPosition(), body.getRemaining());
+        segment.setBounds(newSlot, offset, body.getRemaining());
         segment.slotCount = newSlot + 1;
         segment.entryCount++;
     }
@@ -127,6 +148,7 @@ public final class RetainedEntries {
         for (; openSegmentCount > 0; openSegmentCount--) {
             copyBodies(segments.get(segments.size() - openSegmentCount));
         }
+        batchBuffer.clear(4 * MAX_BATCH_BYTES);
     }
 
     private static void copyBodies(Segment segment) {

@@ -26,6 +26,7 @@ import wold.transaction.coordinator.Attempt;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.loop.NodeHooks;
+import wold.transaction.packing.EntryUnpacker;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.PredictionHolds;
@@ -175,6 +176,7 @@ public final class ShardLeader extends LeaderLog implements ShardCatalog {
         return snapshot.getEpoch(index);
     }
 
+    @Override
     public boolean isVersion6Active() {
         return hooks.isVersion6Active.getAsBoolean();
     }
@@ -248,19 +250,24 @@ public final class ShardLeader extends LeaderLog implements ShardCatalog {
 
     /** Returns the changes of the yes vote at {@code index}, whose resolution must not be applied yet. */
     public List<ItemChange> readVoteChanges(long index) {
-        ByteReader body;
+        return ItemChange.decodeAll(openVoteChanges(index));
+    }
+
+    private ByteReader openVoteChanges(long index) {
         if (isApplied(index)) {
-            body = state.openPendingVote(index);
-        } else {
-            body = readUnappliedCommand(index);
-            CommandCodec.Type type = CommandCodec.readType(body);
-            if (type != CommandCodec.Type.VOTE || !isServing()) {
-                throw Invariants.createViolation(
-                        "shard=%d cannot read a vote at index=%d: type=%s, serving=%b",
-                        shard, index, type, isServing());
-            }
+            return state.openPendingChanges(index);
         }
-        return ItemChange.decodeAll(CommandCodec.skipToChanges(body));
+        ByteReader body = readUnappliedCommand(index);
+        CommandCodec.Type type = CommandCodec.readType(body);
+        if ((type != CommandCodec.Type.VOTE && type != CommandCodec.Type.PACKED_VOTE) || !isServing()) {
+            throw Invariants.createViolation(
+                    "shard=%d cannot read a vote at index=%d: type=%s, serving=%b", shard, index, type, isServing());
+        }
+        return CommandCodec.skipToChanges(
+                type == CommandCodec.Type.VOTE
+                        ? body
+                        : EntryUnpacker.unpackVote(
+                                index, body, this::openVoteChanges, new ByteWriter(4 * body.getRemaining())));
     }
 
     public void requestSweep() {

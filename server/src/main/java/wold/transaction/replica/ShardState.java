@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
@@ -20,6 +21,7 @@ import wold.runtime.KeyRange;
 import wold.runtime.ShardStore;
 import wold.transaction.changelog.AppliedStreams;
 import wold.transaction.changelog.ChangeRecord;
+import wold.transaction.packing.EntryUnpacker;
 import wold.transaction.protocol.AddedIndex;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
@@ -60,7 +62,8 @@ public final class ShardState {
     private final AppliedTimestamps timestamps = new AppliedTimestamps();
     private final AppliedRange range;
     private final AppliedStreams streams;
-    private final RetainedEntries entries = new RetainedEntries();
+    private final RetainedEntries entries;
+    private final LongFunction<@Nullable ByteReader> openPendingChanges = this::openPendingChanges;
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
     private final TableStates tables = new TableStates();
     private final IntPredicate isDropped = tables::isDropped;
@@ -79,9 +82,11 @@ public final class ShardState {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
+    /** The shards of a loop share {@code batchBuffer}, which is empty between batches. */
     public ShardState(
             int shard,
             ShardStore store,
+            ByteWriter batchBuffer,
             TokenLedger ledger,
             @Nullable CommitListener listener,
             BooleanSupplier isVersion6Active) {
@@ -89,6 +94,7 @@ public final class ShardState {
         this.shard = shard;
         this.listener = listener;
         this.store = store;
+        entries = new RetainedEntries(batchBuffer);
         this.ledger = ledger;
         snapshot = new AppliedSnapshot(store);
         range = new AppliedRange(store, ledger);
@@ -180,8 +186,12 @@ public final class ShardState {
                 .toList();
     }
 
+    ByteReader openPendingChanges(long voteIndex) {
+        return CommandCodec.skipToChanges(openPendingVote(voteIndex));
+    }
+
     /** Returns the body of the vote at {@code index}, which must be pending. */
-    ByteReader openPendingVote(long index) {
+    private ByteReader openPendingVote(long index) {
         long tag = entries.seekEntry(index);
         if (tag != PENDING_VOTE) {
             throw Invariants.createViolation("expected a pending vote at index=%d, got tag=%d", index, tag);
@@ -222,11 +232,7 @@ public final class ShardState {
         return tables.isDropped(tableId);
     }
 
-    /**
-     * The array of {@code command} must not change before {@link #endBatch}.
-     *
-     * @param batchEndIndex an estimate of the batch's last index
-     */
+    /** {@code batchEndIndex} is an estimate of the last index before {@link #endBatch}. */
     public void applyCommand(long term, long index, ByteReader command, long batchEndIndex) {
         if (index > prefetchedIndex && batchEndIndex - index >= MIN_PREFETCHED_BATCH_ENTRIES) {
             prefetchedIndex = batchEndIndex;
@@ -238,6 +244,15 @@ public final class ShardState {
                 retainEntry(term, index, DECISION, command, batchEndIndex);
                 applyDecision(index, CommandCodec.readDecision(command));
             }
+            case PACKED_DECISION -> {
+                Command.Decision decision = EntryUnpacker.readDecision(index, command);
+                ByteWriter buffer = entries.getBatchBuffer();
+                int bodyOffset = buffer.getLength() + 1;
+                CommandCodec.writeCommand(buffer, decision);
+                command.wrap(buffer.getArray(), bodyOffset, buffer.getLength() - bodyOffset);
+                retainEntry(term, index, DECISION, command, batchEndIndex);
+                applyDecision(index, decision);
+            }
             case END -> {
                 for (long beginIndex : CommandCodec.readIndexes(command)) {
                     long decisionIndex = entries.removeEntry(beginIndex);
@@ -245,16 +260,14 @@ public final class ShardState {
                     attemptCount--;
                 }
             }
-            case VOTE -> {
-                retainEntry(
+            case VOTE -> applyVote(term, index, command, batchEndIndex);
+            case PACKED_VOTE ->
+                applyVote(
                         term,
                         index,
-                        CommandCodec.isYesVote(command) ? PENDING_VOTE : RELEASED_VOTE,
-                        command,
+                        EntryUnpacker.unpackVote(index, command, openPendingChanges, entries.getBatchBuffer()),
                         batchEndIndex);
-                voteListener.accept(CommandCodec.readVoteAttempt(command));
-                timestamps.advanceTo(CommandCodec.readLeadingTimestamp(command));
-            }
+            case PACKED_RESOLVE -> applyResolve(term, index, EntryUnpacker.readResolve(index, command));
             case RESOLVE -> applyResolve(term, index, CommandCodec.readResolve(command));
             case DROP_VOTES -> {
                 for (long voteIndex : CommandCodec.readIndexes(command)) {
@@ -470,6 +483,12 @@ public final class ShardState {
                 begin.payload(),
                 decision.outcome(),
                 begin.origin().withEpoch(epoch));
+    }
+
+    private void applyVote(long term, long index, ByteReader body, long batchEndIndex) {
+        retainEntry(term, index, CommandCodec.isYesVote(body) ? PENDING_VOTE : RELEASED_VOTE, body, batchEndIndex);
+        voteListener.accept(CommandCodec.readVoteAttempt(body));
+        timestamps.advanceTo(CommandCodec.readLeadingTimestamp(body));
     }
 
     private void applyResolve(long term, long index, Command.Resolve resolve) {

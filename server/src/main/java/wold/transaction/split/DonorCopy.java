@@ -59,7 +59,12 @@ public final class DonorCopy {
         copiedRange = map.getRanges().getTransferredRange(split);
         var store = new OverlayStore(donor.getState().getStore(), this::isRunning);
         state = new ShardState(
-                donor.getShard(), store, context.createLedger().apply(store), null, map::isVersion6Active);
+                donor.getShard(),
+                store,
+                new ByteWriter(0),
+                context.createLedger().apply(store),
+                null,
+                map::isVersion6Active);
         session =
                 new Position(context.loop().random().nextInt(ShardRanges.MAX_SHARD_COUNT + 1, Integer.MAX_VALUE), 1, 1);
     }

@@ -265,6 +265,8 @@ class CodecTest {
             case DROP_INDEXES -> new Command.DropIndexes(reader.readVarint());
             case RETIRE_IDS -> new Command.RetireIds(IdRuns.readFrom(reader));
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
+            case PACKED_VOTE, PACKED_DECISION, PACKED_RESOLVE ->
+                throw new AssertionError("the codec has packed a command");
         };
     }
 

@@ -1,0 +1,168 @@
+package wold.transaction.packing;
+
+import static wold.time.TimestampClock.NO_TIMESTAMP;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wold.codec.ByteReader;
+import wold.codec.ByteWriter;
+import wold.item.DeltaWriter;
+import wold.transaction.protocol.Command;
+import wold.transaction.protocol.CommandCodec;
+import wold.transaction.protocol.CommandCodec.Type;
+import wold.transaction.protocol.Position;
+
+/**
+ * Shortens the commonest entries of one leader's term, from cluster version 6 on; {@link EntryUnpacker} restores them. The
+ * changes of a vote refer to those of earlier votes that are still pending. Every replica retains those anyway, so there is no
+ * dictionary to store or to expire. It must see every {@link Command.Resolve} that follows a vote.
+ */
+public final class EntryPacker {
+    /** A packed change starts with one of these, or with the distance to its reference's vote plus one, and its offset there. */
+    static final int NO_REFERENCE = 0;
+
+    /** The reference is the change after the previous reference. */
+    static final int NEXT_REFERENCE = 1;
+
+    private static final int MAX_REFERENCE_COUNT = 8;
+    private static final int MAX_REFERENCE_BYTES = 4096;
+
+    /** A copy of the change at {@code offset} in the changes of a pending vote. Only an unpacked vote has references. */
+    private record Reference(long voteIndex, int offset, EncodedChange change) {}
+
+    private final List<Reference> references = new ArrayList<>();
+
+    /** Replaces the content of {@code entry}, which the log appends at {@code index}, if it has a shorter form. */
+    public void packEntry(long index, ByteWriter entry) {
+        int plainLength = entry.getLength();
+        var body = new ByteReader(entry.getArray()).wrap(entry.getArray(), 0, plainLength);
+        boolean isPacked = switch (CommandCodec.readType(body)) {
+            case VOTE -> CommandCodec.isYesVote(body) && packVote(index, body, entry);
+            case RESOLVE -> packResolve(index, CommandCodec.readResolve(body), entry);
+            case DECISION -> packDecision(index, CommandCodec.readDecision(body), entry);
+            default -> false;
+        };
+        if (isPacked) {
+            entry.resizeRange(0, plainLength, 0);
+        } else {
+            entry.truncate(plainLength);
+        }
+    }
+
+    private boolean packResolve(long index, Command.Resolve resolve, ByteWriter target) {
+        for (int slot = references.size() - 1; slot >= 0; slot--) {
+            if (references.get(slot).voteIndex() == resolve.voteIndex()) {
+                references.remove(slot);
+            }
+        }
+        target.writeByte(Type.PACKED_RESOLVE.ordinal())
+                .writeVarint(index - resolve.voteIndex())
+                .writeVarint(resolve.timestampDelta());
+        return resolve.resolution() == Command.Resolution.INSTALLED && !resolve.drop() && resolve.recordCount() == 0;
+    }
+
+    private static boolean packDecision(long index, Command.Decision decision, ByteWriter target) {
+        target.writeByte(Type.PACKED_DECISION.ordinal())
+                .writeVarint(index - decision.beginIndex())
+                .writeVarint(decision.clockMillis())
+                .writeVarint(decision.timestamp())
+                .writeRaw(decision.voteIds(), 0, decision.voteIds().length);
+        return decision.outcome().length == 0 && decision.epoch() == 0 && decision.recordCount() == 0;
+    }
+
+    private boolean packVote(long index, ByteReader body, ByteWriter target) {
+        Position attempt = CommandCodec.readVoteAttempt(body);
+        long timestamp = CommandCodec.readLeadingTimestamp(body);
+        int countsOffset = body.getPosition();
+        CommandCodec.skipVoteCounts(body, timestamp);
+        int changesOffset = body.getPosition();
+        int changesLength = body.getRemaining();
+        if (timestamp == NO_TIMESTAMP) {
+            return false;
+        }
+        byte[] source = body.getArray();
+        target.writeByte(Type.PACKED_VOTE.ordinal())
+                .writeVarint(attempt.shard())
+                .writeVarint(attempt.term())
+                .writeVarint(attempt.index())
+                .writeVarint(timestamp)
+                .writeRaw(source, countsOffset, changesOffset - countsOffset);
+        var delta = new DeltaWriter(source, target);
+        Reference previous = null;
+        while (body.hasRemaining()) {
+            EncodedChange change = EncodedChange.readFrom(body);
+            Reference reference = findReference(change, delta);
+            if (reference != null) {
+                packChange(index, change, reference, previous, delta, target);
+                previous = reference;
+            } else if (references.size() < MAX_REFERENCE_COUNT && canBeReference(change)) {
+                addReferences(index, body.wrap(source, changesOffset, changesLength), delta);
+                return false;
+            } else {
+                target.writeByte(NO_REFERENCE).writeRaw(source, change.offset(), change.getLength());
+            }
+        }
+        return previous != null;
+    }
+
+    private static void packChange(
+            long index,
+            EncodedChange change,
+            Reference reference,
+            @Nullable Reference previous,
+            DeltaWriter delta,
+            ByteWriter target) {
+        if (previous != null
+                && previous.voteIndex() == reference.voteIndex()
+                && previous.offset() + previous.change().getLength() == reference.offset()) {
+            target.writeByte(NEXT_REFERENCE);
+        } else {
+            target.writeVarint(index - reference.voteIndex() + 1).writeVarint(reference.offset());
+        }
+        EncodedChange base = reference.change();
+        delta.writeKey(base.array(), base.keyOffset(), base.keyLength(), change.keyOffset(), change.keyLength());
+        if (change.hasValue()) {
+            delta.writeMap(base.array(), base.valueOffset(), change.valueOffset());
+        }
+        target.writeRaw(change.array(), change.captureOffset(), change.endOffset() - change.captureOffset());
+    }
+
+    /** Replaces the references of the same shape too, since this vote stays pending for longer. */
+    private void addReferences(long index, ByteReader changes, DeltaWriter delta) {
+        for (int changesOffset = changes.getPosition(); changes.hasRemaining(); ) {
+            EncodedChange change = EncodedChange.readFrom(changes);
+            Reference replaced = findReference(change, delta);
+            if (!canBeReference(change) || (replaced != null && replaced.voteIndex() == index)) {
+                continue;
+            }
+            references.remove(replaced);
+            if (references.size() < MAX_REFERENCE_COUNT) {
+                var copy = new ByteReader(Arrays.copyOfRange(change.array(), change.offset(), change.endOffset()));
+                references.add(new Reference(index, change.offset() - changesOffset, EncodedChange.readFrom(copy)));
+            }
+        }
+    }
+
+    private static boolean canBeReference(EncodedChange change) {
+        return change.getLength() <= MAX_REFERENCE_BYTES && change.isOfItem();
+    }
+
+    private @Nullable Reference findReference(EncodedChange change, DeltaWriter delta) {
+        if (!change.isOfItem()) {
+            return null;
+        }
+        for (int slot = 0; slot < references.size(); slot++) {
+            EncodedChange base = references.get(slot).change();
+            if (delta.hasSameKeySpace(base.array(), base.keyOffset(), change.keyOffset())
+                    && base.flags() == change.flags()
+                    && base.hasValue() == change.hasValue()
+                    && (!base.hasValue()
+                            || delta.hasSameNames(base.array(), base.valueOffset(), change.valueOffset()))) {
+                return references.get(slot);
+            }
+        }
+        return null;
+    }
+}
