@@ -26,16 +26,18 @@ public final class DeltaWriter {
     /** The hash and the partition key are those of the preceding key. */
     static final int PREVIOUS_PARTITION = 255;
 
-    private final byte[] source;
+    private static final byte[] NO_KEY = {};
+
     private final ByteWriter target;
+
+    // The array and the parts of the last key.
+    private byte[] key = NO_KEY;
     private int hashOffset;
     private int partitionOffset;
     private int sortOffset;
     private int keyEnd;
 
-    /** All offsets without a reference are in {@code source}. */
-    public DeltaWriter(byte[] source, ByteWriter target) {
-        this.source = source;
+    public DeltaWriter(ByteWriter target) {
         this.target = target;
     }
 
@@ -52,13 +54,13 @@ public final class DeltaWriter {
     }
 
     /** Returns whether two keys are of one table. */
-    public boolean hasSameKeySpace(byte[] reference, int referenceOffset, int offset) {
+    public static boolean hasSameKeySpace(byte[] reference, int referenceOffset, byte[] source, int offset) {
         return Arrays.equals(
                 reference, referenceOffset, referenceOffset + Integer.BYTES, source, offset, offset + Integer.BYTES);
     }
 
     /** Returns whether two maps have the same names, as {@link #writeMap} requires. */
-    public boolean hasSameNames(byte[] reference, int referenceOffset, int offset) {
+    public static boolean hasSameNames(byte[] reference, int referenceOffset, byte[] source, int offset) {
         int referenceEnd = Encoding.getEnd(reference, referenceOffset);
         int end = Encoding.getEnd(source, offset);
         int referenceName = Encoding.getPayloadOffset(reference, referenceOffset);
@@ -76,51 +78,54 @@ public final class DeltaWriter {
     }
 
     /** Writes a key that {@link #isItemKey}. Values refer to it until the next one. */
-    public void writeKey(byte[] reference, int referenceOffset, int referenceLength, int offset, int length) {
+    public void writeKey(
+            byte[] reference, int referenceOffset, int referenceLength, byte[] source, int offset, int length) {
         int referencePartition = getPartitionOffset(reference, referenceOffset);
         int referenceSort = referencePartition + getPartitionLength(reference, referenceOffset);
         int newHashOffset = offset + Integer.BYTES;
         partitionOffset = getPartitionOffset(source, offset);
         int newSortOffset = partitionOffset + getPartitionLength(source, offset);
-        if (Arrays.equals(source, hashOffset, sortOffset, source, newHashOffset, newSortOffset)) {
+        if (Arrays.equals(key, hashOffset, sortOffset, source, newHashOffset, newSortOffset)) {
             target.writeByte(PREVIOUS_PARTITION);
         } else {
-            writeField(reference, referencePartition, referenceSort, partitionOffset, newSortOffset);
+            writeField(reference, referencePartition, referenceSort, source, partitionOffset, newSortOffset);
             target.writeRaw(source, newHashOffset, Integer.BYTES);
         }
+        key = source;
         hashOffset = newHashOffset;
         sortOffset = newSortOffset;
         keyEnd = offset + length;
-        writeField(reference, referenceSort, referenceOffset + referenceLength, sortOffset, keyEnd);
+        writeField(reference, referenceSort, referenceOffset + referenceLength, source, sortOffset, keyEnd);
     }
 
-    public void writeMap(byte[] reference, int referenceOffset, int offset) {
+    public void writeMap(byte[] reference, int referenceOffset, byte[] source, int offset) {
         int end = Encoding.getEnd(source, offset);
         int referenceName = Encoding.getPayloadOffset(reference, referenceOffset);
         for (int name = Encoding.getPayloadOffset(source, offset); name < end; ) {
             int value = Encoding.getEnd(source, name);
             int referenceValue = referenceName + value - name;
-            name = writeValue(reference, referenceValue, value);
+            name = writeValue(reference, referenceValue, source, value);
             referenceName = Encoding.getEnd(reference, referenceValue);
         }
     }
 
     /** Returns the offset after the value. */
-    public int writeValue(byte[] reference, int referenceOffset, int offset) {
+    public int writeValue(byte[] reference, int referenceOffset, byte[] source, int offset) {
         int end = Encoding.getEnd(source, offset);
         int payloadOffset = Encoding.getPayloadOffset(source, offset);
         boolean hasSameType = Encoding.getType(source, offset) == Encoding.getType(reference, referenceOffset);
-        if (hasSameType && Arrays.equals(source, payloadOffset, end, source, partitionOffset, sortOffset)) {
+        if (hasSameType && Arrays.equals(source, payloadOffset, end, key, partitionOffset, sortOffset)) {
             target.writeByte(PARTITION_KEY);
-        } else if (hasSameType && Arrays.equals(source, payloadOffset, end, source, sortOffset, keyEnd)) {
+        } else if (hasSameType && Arrays.equals(source, payloadOffset, end, key, sortOffset, keyEnd)) {
             target.writeByte(SORT_KEY);
         } else {
-            writeField(reference, referenceOffset, Encoding.getEnd(reference, referenceOffset), offset, end);
+            writeField(reference, referenceOffset, Encoding.getEnd(reference, referenceOffset), source, offset, end);
         }
         return end;
     }
 
-    private void writeField(byte[] reference, int referenceOffset, int referenceEnd, int offset, int end) {
+    private void writeField(
+            byte[] reference, int referenceOffset, int referenceEnd, byte[] source, int offset, int end) {
         int length = end - offset;
         if (length != referenceEnd - referenceOffset) {
             target.writeByte(Math.min(FIRST_LITERAL + length, LONG_LITERAL));

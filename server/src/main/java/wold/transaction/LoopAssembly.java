@@ -39,6 +39,7 @@ import wold.transaction.loop.OutcomeCounters;
 import wold.transaction.loop.ResendPolicy;
 import wold.transaction.loop.WatermarkSender;
 import wold.transaction.loop.Watermarks;
+import wold.transaction.packing.SubmitPacker;
 import wold.transaction.participant.HotItemPolicy;
 import wold.transaction.participant.IndexChanges;
 import wold.transaction.participant.MarkWaiters;
@@ -82,6 +83,7 @@ final class LoopAssembly {
     final CommitWatches watches;
     final WatermarkSender watermarkSender;
     final ByteWriter scratch;
+    final SubmitPacker submitPacker;
     final MessageSender sender;
     final ResendPolicy resends;
     final OutcomeCounters outcomes;
@@ -124,7 +126,8 @@ final class LoopAssembly {
         memory = nodeMemory.createView();
         scratch = new ByteWriter(256);
         AdmissionPolicy policy = loadControl.getPolicy();
-        sender = new MessageSender(outbox, router, hooks);
+        submitPacker = new SubmitPacker(context, outbox);
+        sender = new MessageSender(outbox, submitPacker, router, hooks);
         resends = new ResendPolicy(router, timers, settings);
         outcomes = new OutcomeCounters();
         conflictModes = new ConflictModes();

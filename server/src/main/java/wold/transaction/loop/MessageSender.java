@@ -3,16 +3,19 @@ package wold.transaction.loop;
 import wold.routing.Router;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
+import wold.transaction.packing.SubmitPacker;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.MessageCodec;
 
 /** Sends a loop's messages to nodes and to the leaders of shards. */
 public final class MessageSender {
     private final MessageCodec codec;
+    private final SubmitPacker packer;
     private final Router router;
     private final NodeHooks hooks;
 
-    public MessageSender(Outbox outbox, Router router, NodeHooks hooks) {
+    public MessageSender(Outbox outbox, SubmitPacker packer, Router router, NodeHooks hooks) {
+        this.packer = packer;
         this.hooks = hooks;
         codec = new MessageCodec(outbox);
         this.router = router;
@@ -20,9 +23,16 @@ public final class MessageSender {
 
     /** Sends to the loop that owns {@code address}, a shard or a loop index. A message to no node is lost. */
     public void sendMessage(int nodeId, int address, Message message) {
-        if (nodeId != PeerStatus.NO_NODE) {
+        if (nodeId != PeerStatus.NO_NODE
+                && !(message instanceof Message.Call call && trySendPacked(nodeId, address, call))) {
             codec.sendMessage(nodeId, address, message);
         }
+    }
+
+    private boolean trySendPacked(int nodeId, int shard, Message.Call call) {
+        return !router.isInOwnSite(nodeId)
+                && hooks.isVersion6Active.getAsBoolean()
+                && packer.trySendCall(nodeId, shard, call);
     }
 
     /** Sends to the presumed leader of {@code shard}, and returns that node. */

@@ -11,7 +11,6 @@ import wold.codec.ByteWriter;
 import wold.item.DeltaWriter;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.CommandCodec;
-import wold.transaction.protocol.CommandCodec.Type;
 import wold.transaction.protocol.Position;
 
 /**
@@ -29,6 +28,9 @@ public final class EntryPacker {
     private static final int MAX_REFERENCE_COUNT = 8;
     private static final int MAX_REFERENCE_BYTES = 4096;
 
+    /** A follower's flow control counts the bytes of entries, so they must bound the rows that it applies. */
+    private static final int MAX_EXPANSION = 16;
+
     /** A copy of the change at {@code offset} in the changes of a pending vote. Only an unpacked vote has references. */
     private record Reference(long voteIndex, int offset, EncodedChange change) {}
 
@@ -44,7 +46,7 @@ public final class EntryPacker {
             case DECISION -> packDecision(index, CommandCodec.readDecision(body), entry);
             default -> false;
         };
-        if (isPacked) {
+        if (isPacked && (long) (entry.getLength() - plainLength) * MAX_EXPANSION >= plainLength) {
             entry.resizeRange(0, plainLength, 0);
         } else {
             entry.truncate(plainLength);
@@ -57,14 +59,14 @@ public final class EntryPacker {
                 references.remove(slot);
             }
         }
-        target.writeByte(Type.PACKED_RESOLVE.ordinal())
+        target.writeByte(CommandCodec.Type.PACKED_RESOLVE.ordinal())
                 .writeVarint(index - resolve.voteIndex())
                 .writeVarint(resolve.timestampDelta());
         return resolve.resolution() == Command.Resolution.INSTALLED && !resolve.drop() && resolve.recordCount() == 0;
     }
 
     private static boolean packDecision(long index, Command.Decision decision, ByteWriter target) {
-        target.writeByte(Type.PACKED_DECISION.ordinal())
+        target.writeByte(CommandCodec.Type.PACKED_DECISION.ordinal())
                 .writeVarint(index - decision.beginIndex())
                 .writeVarint(decision.clockMillis())
                 .writeVarint(decision.timestamp())
@@ -83,22 +85,22 @@ public final class EntryPacker {
             return false;
         }
         byte[] source = body.getArray();
-        target.writeByte(Type.PACKED_VOTE.ordinal())
+        target.writeByte(CommandCodec.Type.PACKED_VOTE.ordinal())
                 .writeVarint(attempt.shard())
                 .writeVarint(attempt.term())
                 .writeVarint(attempt.index())
                 .writeVarint(timestamp)
                 .writeRaw(source, countsOffset, changesOffset - countsOffset);
-        var delta = new DeltaWriter(source, target);
+        var delta = new DeltaWriter(target);
         Reference previous = null;
         while (body.hasRemaining()) {
             EncodedChange change = EncodedChange.readFrom(body);
-            Reference reference = findReference(change, delta);
+            Reference reference = findReference(change);
             if (reference != null) {
                 packChange(index, change, reference, previous, delta, target);
                 previous = reference;
             } else if (references.size() < MAX_REFERENCE_COUNT && canBeReference(change)) {
-                addReferences(index, body.wrap(source, changesOffset, changesLength), delta);
+                addReferences(index, body.wrap(source, changesOffset, changesLength));
                 return false;
             } else {
                 target.writeByte(NO_REFERENCE).writeRaw(source, change.offset(), change.getLength());
@@ -122,18 +124,24 @@ public final class EntryPacker {
             target.writeVarint(index - reference.voteIndex() + 1).writeVarint(reference.offset());
         }
         EncodedChange base = reference.change();
-        delta.writeKey(base.array(), base.keyOffset(), base.keyLength(), change.keyOffset(), change.keyLength());
+        delta.writeKey(
+                base.array(),
+                base.keyOffset(),
+                base.keyLength(),
+                change.array(),
+                change.keyOffset(),
+                change.keyLength());
         if (change.hasValue()) {
-            delta.writeMap(base.array(), base.valueOffset(), change.valueOffset());
+            delta.writeMap(base.array(), base.valueOffset(), change.array(), change.valueOffset());
         }
         target.writeRaw(change.array(), change.captureOffset(), change.endOffset() - change.captureOffset());
     }
 
     /** Replaces the references of the same shape too, since this vote stays pending for longer. */
-    private void addReferences(long index, ByteReader changes, DeltaWriter delta) {
+    private void addReferences(long index, ByteReader changes) {
         for (int changesOffset = changes.getPosition(); changes.hasRemaining(); ) {
             EncodedChange change = EncodedChange.readFrom(changes);
-            Reference replaced = findReference(change, delta);
+            Reference replaced = findReference(change);
             if (!canBeReference(change) || (replaced != null && replaced.voteIndex() == index)) {
                 continue;
             }
@@ -149,17 +157,18 @@ public final class EntryPacker {
         return change.getLength() <= MAX_REFERENCE_BYTES && change.isOfItem();
     }
 
-    private @Nullable Reference findReference(EncodedChange change, DeltaWriter delta) {
+    private @Nullable Reference findReference(EncodedChange change) {
         if (!change.isOfItem()) {
             return null;
         }
         for (int slot = 0; slot < references.size(); slot++) {
             EncodedChange base = references.get(slot).change();
-            if (delta.hasSameKeySpace(base.array(), base.keyOffset(), change.keyOffset())
+            if (DeltaWriter.hasSameKeySpace(base.array(), base.keyOffset(), change.array(), change.keyOffset())
                     && base.flags() == change.flags()
                     && base.hasValue() == change.hasValue()
                     && (!base.hasValue()
-                            || delta.hasSameNames(base.array(), base.valueOffset(), change.valueOffset()))) {
+                            || DeltaWriter.hasSameNames(
+                                    base.array(), base.valueOffset(), change.array(), change.valueOffset()))) {
                 return references.get(slot);
             }
         }

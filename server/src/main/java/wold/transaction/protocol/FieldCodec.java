@@ -69,14 +69,19 @@ public final class FieldCodec {
         return reader.readBoolean() ? readPosition(reader) : null;
     }
 
-    static void writeOperation(ByteWriter writer, Operation operation) {
-        if (operation.indexes() != null) {
-            writer.writeVarint(INDEXES_TAG).writeBytes(operation.indexes()).writeLong(operation.entryDigest());
-        }
+    public static void writeOperation(ByteWriter writer, Operation operation) {
+        writeIndexes(writer, operation);
         writer.writeBytes(operation.key()).writeBytes(operation.program());
     }
 
-    static Operation readOperation(ByteReader reader) {
+    /** Writes what precedes the key of {@code operation}. */
+    public static void writeIndexes(ByteWriter writer, Operation operation) {
+        if (operation.indexes() != null) {
+            writer.writeVarint(INDEXES_TAG).writeBytes(operation.indexes()).writeLong(operation.entryDigest());
+        }
+    }
+
+    public static Operation readOperation(ByteReader reader) {
         int keyLength = reader.readVarint();
         if (keyLength != INDEXES_TAG) {
             return new Operation(reader.readRaw(keyLength), reader.readBytes());

@@ -39,7 +39,11 @@ public sealed interface Message {
             long clusterMillis,
             long mapVersion,
             Request request)
-            implements LeaderMessage {}
+            implements LeaderMessage {
+        public Call withRequest(Request newRequest) {
+            return new Call(requestId, sendCount, loopIndex, timeoutMillis, clusterMillis, mapVersion, newRequest);
+        }
+    }
 
     record Reply(long requestId, Result result) implements Message {}
 

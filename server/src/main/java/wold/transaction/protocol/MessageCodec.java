@@ -72,16 +72,7 @@ public final class MessageCodec {
                 writeResolve(beginMessage(nodeId, address, Type.RESOLVE, resolve.attempt()), resolve);
             case Message.Prepare prepare ->
                 writePrepare(beginMessage(nodeId, address, Type.PREPARE, prepare.attempt()), prepare);
-            case Message.Call call ->
-                RequestCodec.writeRequest(
-                        beginMessage(nodeId, address, Type.CALL)
-                                .writeLong(call.requestId())
-                                .writeVarint(call.sendCount())
-                                .writeVarint(call.loopIndex())
-                                .writeVarint(call.timeoutMillis())
-                                .writeVarint(call.clusterMillis())
-                                .writeVarint(call.mapVersion() + 1),
-                        call.request());
+            case Message.Call call -> writeCall(beginMessage(nodeId, address, Type.CALL), call);
             case Message.Reply reply ->
                 ResultCodec.writeResult(
                         beginMessage(nodeId, address, Type.REPLY).writeLong(reply.requestId()), reply.result());
@@ -181,6 +172,28 @@ public final class MessageCodec {
         outbox.endMessage();
     }
 
+    public static void writeCall(ByteWriter writer, Message.Call call) {
+        RequestCodec.writeRequest(
+                writer.writeLong(call.requestId())
+                        .writeVarint(call.sendCount())
+                        .writeVarint(call.loopIndex())
+                        .writeVarint(call.timeoutMillis())
+                        .writeVarint(call.clusterMillis())
+                        .writeVarint(call.mapVersion() + 1),
+                call.request());
+    }
+
+    public static Message.Call readCall(ByteReader reader) {
+        return new Message.Call(
+                reader.readLong(),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarlong(),
+                reader.readVarlong() - 1,
+                RequestCodec.readRequest(reader));
+    }
+
     private static void writePrepare(ByteWriter writer, Message.Prepare prepare) {
         OperationList.writeOperations(writer, prepare.operations());
         writeNullablePosition(writer, prepare.abandonedAttempt());
@@ -236,15 +249,7 @@ public final class MessageCodec {
             throw new DecodingException("type=" + type + " is not a transaction message");
         }
         return switch (TYPES[type - FIRST_TYPE]) {
-            case CALL ->
-                new Message.Call(
-                        reader.readLong(),
-                        reader.readVarint(),
-                        reader.readVarint(),
-                        reader.readVarint(),
-                        reader.readVarlong(),
-                        reader.readVarlong() - 1,
-                        RequestCodec.readRequest(reader));
+            case CALL -> readCall(reader);
             case REPLY -> new Message.Reply(reader.readLong(), ResultCodec.readResult(reader));
             case NOTICE ->
                 new Message.Notice(

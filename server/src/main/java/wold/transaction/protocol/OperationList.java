@@ -20,7 +20,7 @@ public final class OperationList extends AbstractList<Operation> implements Rand
         this.bounds = bounds;
     }
 
-    static OperationList readFrom(ByteReader reader) {
+    public static OperationList readFrom(ByteReader reader) {
         int[] bounds = new int[2 * reader.readCount()];
         int startOffset = reader.getPosition();
         for (int index = 0; index < bounds.length; index += 2) {

@@ -29,7 +29,11 @@ public sealed interface Request {
             List<Reason> rejection,
             int roundTripMillis,
             ResendContext resendContext)
-            implements Request {}
+            implements Request {
+        public Submit withOperations(List<Operation> newOperations) {
+            return new Submit(token, payload, newOperations, keyLocators, rejection, roundTripMillis, resendContext);
+        }
+    }
 
     record Describe(Digest token, ResendContext resendContext) implements Request {}
 

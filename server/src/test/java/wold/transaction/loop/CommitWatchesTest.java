@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.codec.ByteWriter;
 import wold.raft.Replica;
 import wold.routing.Router;
+import wold.runtime.LoopContext;
 import wold.runtime.Outbox;
+import wold.time.Clock;
+import wold.transaction.packing.SubmitPacker;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Position;
 
@@ -31,8 +35,16 @@ class CommitWatchesTest implements Outbox {
                 "hasVerifiedLeader", true,
                 "isCommitted", true));
         Replica replica = createStub(Replica.class, resultsByMethod);
-        CommitWatches watches =
-                new CommitWatches(new MessageSender(this, createStub(Router.class, Map.of()), new NodeHooks()));
+        var context = new LoopContext(
+                1,
+                0,
+                1,
+                createStub(Clock.class, Map.of("getNanos", 0L)),
+                new SplittableRandom(1),
+                Runnable::run,
+                _ -> {});
+        CommitWatches watches = new CommitWatches(new MessageSender(
+                this, new SubmitPacker(context, this), createStub(Router.class, Map.of()), new NodeHooks()));
         var pending = watches.addWatch(replica, null, GATEWAY_ID, new Message.Watch(1, 0, POSITION, isRead));
 
         resultsByMethod.put("getCommitIndex", POSITION.index());

@@ -19,7 +19,6 @@ import wold.transaction.protocol.Capture;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
-import wold.transaction.protocol.CommandCodec.Type;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Position;
 
@@ -29,7 +28,7 @@ class EntryPackerTest {
     /** All that a replica has to unpack a vote. */
     private final TreeMap<Long, byte[]> pendingChangesByIndex = new TreeMap<>();
 
-    private final Map<Type, Integer> countByType = new EnumMap<>(Type.class);
+    private final Map<CommandCodec.Type, Integer> countByType = new EnumMap<>(CommandCodec.Type.class);
     private long lastIndex = 1000;
 
     @ParameterizedTest
@@ -114,7 +113,7 @@ class EntryPackerTest {
         packer.packEntry(++lastIndex, entry);
 
         var body = new ByteReader(entry.toByteArray());
-        Type type = CommandCodec.readType(body);
+        CommandCodec.Type type = CommandCodec.readType(body);
         var restored = new ByteWriter(0);
         switch (type) {
             case PACKED_VOTE ->
