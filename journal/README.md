@@ -400,6 +400,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [dead-learner-blocks-reboots](bugs/dead-learner-blocks-reboots.md): An absent member kept rebooted voters out of every quorum.
 - [deferred-half-close-loses-response](bugs/deferred-half-close-loses-response.md): In a burst, half-closed clients got no response.
 - [delayed-claim-stops-shard](bugs/delayed-claim-stops-shard.md): A delayed message of a lost disk stops a shard during an outage.
+- [duplicates-weaken-checks](bugs/duplicates-weaken-checks.md): The network's contract permitted duplicates that the protocol excludes.
 - [delayed-start-breaks-archive](bugs/delayed-start-breaks-archive.md): A delayed copy of an archiver's START left a gap.
 - [delayed-update-deletes-new-index](bugs/delayed-update-deletes-new-index.md): A delayed attempt of a refused call deleted a newer index.
 - [deleted-table-blocks-backfill](bugs/deleted-table-blocks-backfill.md): The backfills of a deleted table stalled those of other tables.

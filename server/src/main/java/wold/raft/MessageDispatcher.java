@@ -2,7 +2,6 @@ package wold.raft;
 
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
-import wold.raft.log.DiskEpoch;
 import wold.raft.recovery.ResetCheck;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Progress;
@@ -39,10 +38,11 @@ final class MessageDispatcher {
             case RaftMessage.LogTail tail -> group.election.handleLogTail(senderId, tail);
             case RaftMessage.TimeoutNow order -> group.election.handleTimeoutNow(order);
             case RaftMessage.TermNotice(long term) -> group.observeTerm(term);
-            case RaftMessage.TermQuery(long nonce, long diskEpoch) -> {
-                group.storage.raiseDiskEpoch(senderId, new DiskEpoch(diskEpoch, 0));
-                group.quorumPin.onTermQuery(senderId);
-                answerTermQuery(group, senderId, nonce);
+            case RaftMessage.TermQuery query -> {
+                if (group.diskFence.storeClaim(senderId, query)) {
+                    group.quorumPin.onTermQuery(senderId);
+                    answerTermQuery(group, senderId, query.nonce());
+                }
             }
             case RaftMessage.EpochNotice(long term, var diskEpochs) -> group.diskFence.observeEpochs(term, diskEpochs);
             case RaftMessage.ResetQuery(long nonce) ->

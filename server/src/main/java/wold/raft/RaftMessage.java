@@ -180,7 +180,12 @@ public sealed interface RaftMessage {
         }
     }
 
-    record TermQuery(long nonce, long diskEpoch) implements RaftMessage {
+    /**
+     * Asks for the term and the configuration, and claims {@code diskEpoch} for the sender's disk.
+     *
+     * @param recoveredEpoch the latest epoch in which the sender knows its node to have been current; the maximum from release 0.5.0
+     */
+    record TermQuery(long nonce, long diskEpoch, long recoveredEpoch, long term) implements RaftMessage {
         @Override
         public int getType() {
             return TERM_QUERY;
@@ -188,7 +193,18 @@ public sealed interface RaftMessage {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeLong(nonce).writeVarint(diskEpoch);
+            writer.writeLong(nonce)
+                    .writeVarint(diskEpoch)
+                    .writeVarint(recoveredEpoch)
+                    .writeVarint(term);
+        }
+
+        static TermQuery readFrom(ByteReader body) {
+            long nonce = body.readLong();
+            long diskEpoch = body.readVarlong();
+            return body.hasRemaining()
+                    ? new TermQuery(nonce, diskEpoch, body.readVarlong(), body.readVarlong())
+                    : new TermQuery(nonce, diskEpoch, Long.MAX_VALUE, 0);
         }
     }
 
@@ -445,7 +461,7 @@ public sealed interface RaftMessage {
             case VOTE_REPLY -> new VoteReply(Ballot.readFrom(body));
             case LOG_TAIL -> new LogTail(Ballot.readFrom(body), body.readBytes());
             case TIMEOUT_NOW -> new TimeoutNow(body.readVarlong(), body.readVarlong());
-            case TERM_QUERY -> new TermQuery(body.readLong(), body.readVarlong());
+            case TERM_QUERY -> TermQuery.readFrom(body);
             case TERM_REPLY ->
                 new TermReply(
                         body.readLong(),

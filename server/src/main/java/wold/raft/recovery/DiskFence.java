@@ -48,6 +48,39 @@ public final class DiskFence {
         return epochsByNodeId;
     }
 
+    public RaftMessage.TermQuery createTermQuery(long nonce) {
+        return new RaftMessage.TermQuery(
+                nonce, getOwnEpoch(), storage.getDiskEpoch(loop.nodeId).recovered(), group.getTerm());
+    }
+
+    /**
+     * Returns whether the query may be answered. A new claim that precedes the node's last recovery may be a delayed message of a lost
+     * disk, and would fence the current one. So its sender is told that epoch instead, and claims again if it still runs.
+     */
+    public boolean storeClaim(int senderId, RaftMessage.TermQuery query) {
+        DiskEpoch known = storage.getDiskEpoch(senderId);
+        // A sender of a later generation would ignore the notice.
+        if (query.diskEpoch() > known.claimed()
+                && query.recoveredEpoch() < known.recovered()
+                && !Generations.isLaterGeneration(query.term(), group.getTerm())) {
+            sendKnownEpoch(senderId);
+            return false;
+        }
+        storage.raiseDiskEpoch(senderId, new DiskEpoch(query.diskEpoch(), 0));
+        return true;
+    }
+
+    /** Like {@link #acceptSender}, but a recovering sender's claim fences a disk that has been current only through {@link #storeClaim}. */
+    public boolean acceptAcknowledgement(int senderId, long claimedEpoch, boolean isRecovering) {
+        if (isRecovering) {
+            DiskEpoch known = storage.getDiskEpoch(senderId);
+            if (claimedEpoch > known.claimed() && known.recovered() > 0) {
+                return false;
+            }
+        }
+        return acceptSender(senderId, claimedEpoch);
+    }
+
     /** Returns whether {@code claimedEpoch} is the sender's newest. Otherwise tells the sender, which then recovers. */
     public boolean acceptSender(int senderId, long claimedEpoch) {
         long knownEpoch = storage.getDiskEpoch(senderId).claimed();
@@ -67,7 +100,7 @@ public final class DiskFence {
             if (isTrustedWithoutProof() || isRenewing) {
                 // Only the reply shows whether that disk has been current.
                 renewalNanos = loop.nowNanos;
-                group.sendMessage(leaderId, new RaftMessage.TermQuery(loop.nonce, getOwnEpoch()));
+                group.sendMessage(leaderId, createTermQuery(loop.nonce));
                 return false;
             }
             distrustDisk(new DiskEpoch(claimedEpoch, 0));

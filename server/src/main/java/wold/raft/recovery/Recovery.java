@@ -131,7 +131,7 @@ public final class Recovery {
     }
 
     public void sendQuery(int nodeId) {
-        group.sendMessage(nodeId, new RaftMessage.TermQuery(nonce, group.diskFence.getOwnEpoch()));
+        group.sendMessage(nodeId, group.diskFence.createTermQuery(nonce));
     }
 
     public void handleReply(int senderId, RaftMessage.TermReply reply) {

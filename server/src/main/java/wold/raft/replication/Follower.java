@@ -333,7 +333,7 @@ public final class Follower {
             membershipQueryNanos = loop.nowNanos;
             for (int nodeId : loop.placement.getDesiredVoters(group.shard)) {
                 if (nodeId != loop.nodeId) {
-                    group.sendMessage(nodeId, new RaftMessage.TermQuery(loop.nonce, group.diskFence.getOwnEpoch()));
+                    group.sendMessage(nodeId, group.diskFence.createTermQuery(loop.nonce));
                 }
             }
         }

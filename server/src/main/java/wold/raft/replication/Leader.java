@@ -379,7 +379,8 @@ public final class Leader {
         int loopCount = body.readVarint();
         long round = body.readVarlong();
         int flags = body.readVarint();
-        if (!group.diskFence.acceptSender(senderId, body.readVarlong())) {
+        if (!group.diskFence.acceptAcknowledgement(
+                senderId, body.readVarlong(), (flags & RaftMessage.RECOVERING_FLAG) != 0)) {
             return;
         }
         member.peer.setLoopCount(loopCount);

@@ -3,7 +3,8 @@ package wold.raft.recovery;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wold.raft.FakeStorage;
 import wold.raft.RaftMessage;
 import wold.raft.TestCluster;
@@ -13,27 +14,25 @@ import wold.raft.TestNode;
 class DelayedClaimTest extends OutageFixture {
     @Test
     void commitsInAnOutageIfTheClaimIsLost() {
-        var _ = rebuildNodeAndStartOutage();
+        var _ = rebuildNodeAndStartOutage(RaftMessage.TERM_QUERY);
 
         assertCommit();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the claim looks like that of a newer disk, so node 1 recovers again, which needs node 3",
-            withExceptions = AssertionError.class)
-    void commitsInAnOutageIfTheClaimArrivesLate() {
-        cluster.getNode(2).deliverMessage(rebuildNodeAndStartOutage());
+    @ParameterizedTest
+    @ValueSource(ints = {RaftMessage.TERM_QUERY, RaftMessage.ACKNOWLEDGEMENT})
+    void commitsInAnOutageIfTheClaimArrivesLate(int messageType) {
+        cluster.getNode(2).deliverMessage(rebuildNodeAndStartOutage(messageType));
         cluster.runFor(10_000);
 
         assertCommit();
     }
 
-    /** Returns the last term query of the lost disk. */
-    private TestCluster.Envelope rebuildNodeAndStartOutage() {
-        List<TestCluster.Envelope> queries = new ArrayList<>();
+    /** Returns the last message of {@code messageType} that the lost disk has sent to node 2, the leader. */
+    private TestCluster.Envelope rebuildNodeAndStartOutage(int messageType) {
+        List<TestCluster.Envelope> messages = new ArrayList<>();
         cluster.isLost = envelope -> envelope.senderId() == 1
-                && (envelope.type() != RaftMessage.TERM_QUERY || envelope.targetId() != 2 || queries.add(envelope));
+                && (envelope.type() != messageType || envelope.targetId() != 2 || messages.add(envelope));
         // Each reboot raises the claim, so that it exceeds the next disk's whatever their random parts are.
         for (int rebootCount = 0; rebootCount < 4; rebootCount++) {
             rebootNode(1);
@@ -46,6 +45,6 @@ class DelayedClaimTest extends OutageFixture {
         cluster.runUntil(20_000, cluster::hasConverged);
         cluster.runFor(1_000);
         cluster.getNode(3).crash();
-        return queries.getLast();
+        return messages.getLast();
     }
 }

@@ -86,8 +86,12 @@ class RecoveryTest {
         var earlierReplies = new ArrayList<TestCluster.Envelope>();
         cluster.isLost = envelope -> envelope.type() == RaftMessage.TERM_REPLY && earlierReplies.add(envelope);
         restartWithDisk(2, new FakeStorage.Disk());
-        cluster.runFor(100);
-        assertThat(earlierReplies).extracting(TestCluster.Envelope::senderId).contains(1, 3);
+        cluster.runUntil(
+                1_000,
+                () -> earlierReplies.stream()
+                        .map(TestCluster.Envelope::senderId)
+                        .toList()
+                        .containsAll(List.of(1, 3)));
         cluster.isolatedNodeIds.add(2);
         restartWithDisk(2, new FakeStorage.Disk());
         cluster.runFor(20);
