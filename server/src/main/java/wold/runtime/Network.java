@@ -2,7 +2,7 @@ package wold.runtime;
 
 import java.util.Set;
 
-/** Carries frames between nodes. A frame arrives intact or not at all; it can be delayed, reordered and duplicated. */
+/** Carries frames between nodes. A frame arrives intact and at most once; it can be lost, delayed and reordered. */
 public interface Network {
     /** The pool of the failure detector, which loop 0 uses and which never queues behind another pool. */
     int PROBE_POOL = -1;

@@ -4,7 +4,8 @@ import wold.codec.ByteWriter;
 
 /**
  * One loop's outgoing messages, batched per destination until the end of the loop iteration. Messages can be lost,
- * delayed, reordered and duplicated. A message to the own node is delivered later too, never inside this call.
+ * delayed and reordered, but none arrives twice: a refusal and a write without a request id rely on that.
+ * A message to the own node is delivered later too, never inside this call.
  */
 public interface Outbox {
     /** Messages of this type use a connection of their own, so that they delay no other message. */

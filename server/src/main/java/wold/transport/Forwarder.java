@@ -15,7 +15,7 @@ import wold.runtime.Routes;
  * On one of the {@link FallbackRoutes} the exit is the destination, and the relay sends the envelope directly to it.
  */
 public final class Forwarder implements Outbox {
-    static final int ENVELOPE = 2;
+    public static final int ENVELOPE = 2;
 
     /** The body is the id of a node whose next hop a forwarding node suspects. */
     private static final int UNREACHABLE = 3;

@@ -3,6 +3,8 @@ package wold.simulation;
 import static wold.simulation.SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
 
 import java.lang.reflect.Field;
+import java.util.Optional;
+import java.util.function.Supplier;
 import wold.raft.RaftHost;
 import wold.raft.RaftLoop;
 import wold.raft.RaftSettings;
@@ -35,13 +37,18 @@ final class QuiescenceCheck {
     }
 
     void waitUntilQuiescent() {
+        waitForTransfers(inspector::findUnfinishedWork);
+    }
+
+    /** Waits for work that can include the catch-up of replicas. {@code findUnfinishedWork} describes what remains. */
+    void waitForTransfers(Supplier<Optional<String>> findUnfinishedWork) {
         Scheduler scheduler = cluster.scheduler;
         long startNanos = scheduler.getNanos();
         var timer = new CatchUpTimer(scheduler, cluster.settings);
         cluster.listLoops()
                 .forEach(loop -> loop.getNodeLoop().getRaft().listStatuses().forEach(timer::recordReplica));
         cluster.network.catchUpTimer = timer;
-        for (var work = inspector.findUnfinishedWork(); work.isPresent(); work = inspector.findUnfinishedWork()) {
+        for (var work = findUnfinishedWork.get(); work.isPresent(); work = findUnfinishedWork.get()) {
             long elapsedNanos = scheduler.getNanos() - startNanos;
             if (elapsedNanos > LIVENESS_TIMEOUT_NANOS) {
                 firstOverrunNanos = Math.min(firstOverrunNanos, startNanos);

@@ -165,7 +165,7 @@ public final class RecordingClient {
                     RecordedOutcome outcome;
                     if (!outdatedTables.isEmpty()) {
                         // A refusal follows a transmission that may apply.
-                        outcome = result instanceof Result.Refused || cluster.network.lastDuplicationNanos >= start
+                        outcome = result instanceof Result.Refused
                                 ? Status.UNKNOWN
                                 : write.isPlain() ? Status.REFUSED : Status.INEFFECTIVE;
                         scheduler.recordEvent("index.rejectedWrite." + outcome, request);
@@ -174,7 +174,7 @@ public final class RecordingClient {
                             && cancelled.hasDeletedTable()) {
                         outcome = new RecordedOutcome.Abandoned(convertReasons(cancelled));
                     } else {
-                        outcome = convertWriteResult(start, result, !write.isPlain());
+                        outcome = convertWriteResult(result, !write.isPlain());
                     }
                     events.add(new Event.Write(start, scheduler.getNanos(), request, outcome));
                     if (outcome.isFinal()) {
@@ -225,7 +225,7 @@ public final class RecordingClient {
                 call,
                 callback,
                 (start, result) -> events.add(new Event.Lookup(
-                        start, scheduler.getNanos(), token, revoking, convertWriteResult(start, result, false))));
+                        start, scheduler.getNanos(), token, revoking, convertWriteResult(result, false))));
     }
 
     public void readItems(SimulatedLoop loop, List<String> keys, boolean allowSubset, Consumer<Result> callback) {
@@ -349,14 +349,11 @@ public final class RecordingClient {
                 });
     }
 
-    /**
-     * A refusal is not recorded, so it cannot stop a second copy of the same message. TCP delivers none. Only for a
-     * transaction can {@code TABLE_DELETED} answer the replay of a commit.
-     */
-    private RecordedOutcome convertWriteResult(long startNanos, Result result, boolean isTransaction) {
+    /** Only for a transaction can {@code TABLE_DELETED} answer the replay of a commit. */
+    private static RecordedOutcome convertWriteResult(Result result, boolean isTransaction) {
         return result instanceof Result.Refused refused
-                        && ((isTransaction && refused.cause() == Result.Cause.TABLE_DELETED)
-                                || cluster.network.lastDuplicationNanos >= startNanos)
+                        && isTransaction
+                        && refused.cause() == Result.Cause.TABLE_DELETED
                 ? Status.UNKNOWN
                 : convertResult(result);
     }

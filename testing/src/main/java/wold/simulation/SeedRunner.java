@@ -7,6 +7,7 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.history.Condition;
@@ -152,10 +153,9 @@ final class SeedRunner {
         indexes.stopChanges();
         snapshots.stopClients();
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, workload::isIdle, () -> "a request has no outcome");
-        scheduler.runUntil(
-                LIVENESS_TIMEOUT_NANOS,
-                () -> operator.getLeavingMachines().isEmpty(),
-                () -> "nodes=" + operator.getLeavingMachines() + " were not removed");
+        simulation.quiescence.waitForTransfers(() -> Optional.of(operator.getLeavingMachines())
+                .filter(machines -> !machines.isEmpty())
+                .map(machines -> "nodes=" + machines + " were not removed"));
         scheduler.runUntil(LIVENESS_TIMEOUT_NANOS, indexes::isIdle, () -> "an index is neither active nor deleted");
         writeEveryKey(workload);
         workload.replayTokens();

@@ -17,6 +17,8 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.raft.RaftMessage;
 import wold.runtime.Network;
+import wold.transaction.protocol.MessageCodec;
+import wold.transport.Forwarder;
 import wold.transport.FrameCursor;
 
 /** Carries frames between machines, with the delays of their sites and whatever faults are active. */
@@ -66,9 +68,6 @@ public final class SimulatedNetwork {
 
     /** Whether a frame may ever be delivered twice. */
     public boolean hasDuplicates;
-
-    /** When a frame was last duplicated, or -1. */
-    public long lastDuplicationNanos = -1;
 
     /** A second machine with the id of a listed one. Each frame for that id goes to one of the two that its sender reaches. */
     public @Nullable SimulatedMachine duplicateMachine;
@@ -190,9 +189,28 @@ public final class SimulatedNetwork {
         transmitFrame(
                 sender, receiver, pool, frame, scheduler.drawChance(noise.delayProbability()) ? drawLongDelay() : 0);
         if (scheduler.drawChance(noise.duplicateProbability())) {
-            lastDuplicationNanos = scheduler.getNanos();
-            transmitFrame(sender, receiver, pool, frame, drawLongDelay());
+            byte[] copy = copyRepeatableMessages(frame);
+            if (copy.length > 0) {
+                transmitFrame(sender, receiver, pool, copy, drawLongDelay());
+            }
         }
+    }
+
+    /**
+     * {@link wold.runtime.Network} delivers no frame twice, so a copy stands for a sender's resend. A gateway counts each transmission of a
+     * call and its answer, so neither is copied, and no envelope, which may hold one.
+     */
+    private byte[] copyRepeatableMessages(byte[] frame) {
+        var copy = new ByteWriter(frame.length);
+        int start = 0;
+        for (var cursor = new FrameCursor(frame); cursor.advanceMessage(); ) {
+            int end = cursor.wrapBody(body).getPosition() + body.getRemaining();
+            if (cursor.getType() != Forwarder.ENVELOPE && !MessageCodec.isCountedByGateway(cursor.getType())) {
+                copy.writeRaw(frame, start, end - start);
+            }
+            start = end;
+        }
+        return copy.toByteArray();
     }
 
     public long drawLongDelay() {

@@ -244,6 +244,12 @@ public final class MessageCodec {
                 readPosition(reader), readPosition(reader), reader.readVarint(), reader.readLong());
     }
 
+    /** Returns whether messages of {@code type} rely on at-most-once delivery: a call, and the answers that end its transmission. */
+    public static boolean isCountedByGateway(int type) {
+        int ordinal = type - FIRST_TYPE;
+        return ordinal == Type.CALL.ordinal() || ordinal == Type.REPLY.ordinal() || ordinal == Type.RETRY.ordinal();
+    }
+
     public static Message readMessage(int type, ByteReader reader) {
         if (type < FIRST_TYPE || type >= FIRST_TYPE + TYPES.length) {
             throw new DecodingException("type=" + type + " is not a transaction message");

@@ -13,7 +13,7 @@ import wold.simulation.Scheduler;
  *
  * @param faultPointProbability the chance that a fault waits for a named protocol step and hits the node that takes it
  * @param faultPointPrefix selects the fault points that a fault may wait for
- * @param hasDuplicates whether the network may deliver a frame twice
+ * @param hasDuplicates whether the network repeats the messages that a sender may resend
  * @param losesMachines whether machines are destroyed permanently. A replica that cannot trust its disk then waits for
  *     them forever, by design, so such a seed keeps the other sites' markers and disks intact, and orders no pin of a quorum
  * @param losesSite whether a whole site is destroyed at the end of the safety phase

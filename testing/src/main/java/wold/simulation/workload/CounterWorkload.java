@@ -160,9 +160,9 @@ final class CounterWorkload implements HttpWorkload {
     private void transmitRequest(
             SimulatedLoop loop, Write write, int attemptNumber, byte[] request, Consumer<Reply> callback) {
         write.firstAttemptCount += attemptNumber == 1 ? 1 : 0;
-        long startNanos = scheduler.getNanos();
+
         client.sendRequest(loop, write.call, request, reply -> {
-            recordReply(write, attemptNumber, startNanos, reply);
+            recordReply(write, attemptNumber, reply);
             callback.accept(reply);
         });
         if (scheduler.drawChance(0.25)) {
@@ -175,12 +175,11 @@ final class CounterWorkload implements HttpWorkload {
         }
     }
 
-    private void recordReply(Write write, int attemptNumber, long startNanos, Reply reply) {
+    private void recordReply(Write write, int attemptNumber, Reply reply) {
         if (reply.hasErrorType("DuplicateRequestException")) {
             checkDuplicate(write, attemptNumber, reply);
         }
-        // A refusal is not recorded, so it cannot stop a second copy of the same peer message. TCP delivers none.
-        write.mayApply |= !reply.isRefusal() || cluster.network.lastDuplicationNanos >= startNanos;
+        write.mayApply |= !reply.isRefusal();
         String namedOutcome = reply.body().path("Outcome").asString("");
         write.isConfirmed |= reply.isSuccess() || namedOutcome.equals("COMMITTED");
         reply.body()

@@ -158,8 +158,7 @@ public final class RandomWorkload {
 
     private void startPlainWrite(SimulatedLoop loop) {
         long requestId = createRequestId();
-        // Only a request id protects a write from a network that duplicates.
-        String token = !cluster.network.hasDuplicates && scheduler.random.nextBoolean() ? null : "request-" + requestId;
+        String token = scheduler.random.nextBoolean() ? null : "request-" + requestId;
         var request = new WriteRequest(requestId, token, List.of(drawWrite(scheduler.drawElement(keys))));
         startWrite(loop, client.compileWrite(request, true));
     }

@@ -27,7 +27,7 @@ import wold.tools.cluster.RollingRestart;
 @Command(
         name = "cluster",
         description =
-                "Run a three-site cluster on this machine; found, status, restart, finalize, reset-date-floor, remove-node, recover and rollback also serve a deployed one.",
+                "Run a three-site cluster on this machine; found, status, restart, finalize, reset-date-floor, remove-node and recover also serve a deployed one.",
         subcommands = ClusterStartCommand.class)
 public final class ClusterCommand {
     /** Exit code 2 denotes a usage error. */
