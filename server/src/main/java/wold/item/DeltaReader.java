@@ -6,6 +6,7 @@ import static wold.item.DeltaWriter.PARTITION_KEY;
 import static wold.item.DeltaWriter.PREVIOUS_PARTITION;
 import static wold.item.DeltaWriter.SAME;
 import static wold.item.DeltaWriter.SORT_KEY;
+import static wold.item.DeltaWriter.UUID_SUFFIX;
 
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -84,12 +85,18 @@ public final class DeltaReader {
     }
 
     private void readField(int code, byte[] reference, int copyOffset, int offset, int end) {
-        int prefixLength = code == SAME ? end - offset : code < FIRST_LITERAL ? code : 0;
-        if (code > SAME || prefixLength > end - offset) {
+        int prefixLength = switch (code) {
+            case SAME -> end - offset;
+            case UUID_SUFFIX -> end - offset - UuidText.LENGTH;
+            default -> code < FIRST_LITERAL ? code : 0;
+        };
+        if (code > SAME || prefixLength < 0 || prefixLength > end - offset) {
             throw new DecodingException("code=" + code + " does not fit a field of length=" + (end - offset));
         }
         target.writeRaw(reference, copyOffset, offset + prefixLength - copyOffset);
-        if (code != SAME) {
+        if (code == UUID_SUFFIX) {
+            UuidText.unpack(source, target);
+        } else if (code != SAME) {
             int literalLength = code < FIRST_LITERAL
                     ? end - offset - prefixLength
                     : code == LONG_LITERAL ? source.readVarint() : code - FIRST_LITERAL;

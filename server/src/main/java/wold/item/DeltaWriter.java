@@ -14,7 +14,10 @@ public final class DeltaWriter {
     static final int FIRST_LITERAL = 128;
 
     /** From {@link #FIRST_LITERAL} to here, a code has the length of the field, all of which follows. */
-    static final int LONG_LITERAL = 251;
+    static final int LONG_LITERAL = 250;
+
+    /** The field is the reference's, up to a {@link UuidText} at its end. */
+    static final int UUID_SUFFIX = 251;
 
     static final int SAME = 252;
 
@@ -138,7 +141,10 @@ public final class DeltaWriter {
         int mismatch = Arrays.mismatch(reference, referenceOffset, referenceEnd, source, offset, end);
         if (mismatch < 0) {
             target.writeByte(SAME);
-        } else {
+        } else if (mismatch < length - UuidText.LENGTH
+                || length - mismatch <= UuidText.PACKED_BYTES
+                || length < UuidText.LENGTH
+                || !UuidText.tryPack(UUID_SUFFIX, source, end - UuidText.LENGTH, target)) {
             int prefixLength = Math.min(mismatch, FIRST_LITERAL - 1);
             target.writeByte(prefixLength).writeRaw(source, offset + prefixLength, length - prefixLength);
         }

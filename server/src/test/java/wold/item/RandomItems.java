@@ -1,5 +1,6 @@
 package wold.item;
 
+import java.util.UUID;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,13 @@ public final class RandomItems {
     }
 
     private String createText() {
+        if (random.nextInt(3) == 0) {
+            char[] text = ((random.nextBoolean() ? "" : "id#") + new UUID(random.nextLong(), random.nextLong())).toCharArray();
+            if (random.nextInt(4) == 0) {
+                text[random.nextInt(text.length)] = "-/:`gAFé".charAt(random.nextInt(8));
+            }
+            return new String(text);
+        }
         char[] text = "a"
                 .repeat(TEXT_LENGTHS[random.nextInt(random.nextBoolean() ? 3 : TEXT_LENGTHS.length)])
                 .toCharArray();
