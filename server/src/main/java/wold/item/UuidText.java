@@ -15,7 +15,8 @@ final class UuidText {
     private static final int[] DIGIT_PAIR_OFFSETS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
 
     /** -1 for a byte that is no digit. */
-    private static final int[] DIGIT_VALUES = IntStream.range(0, 256).map(DIGITS::indexOf).toArray();
+    private static final int[] DIGIT_VALUES =
+            IntStream.range(0, 256).map(DIGITS::indexOf).toArray();
 
     private UuidText() {}
 

@@ -52,7 +52,7 @@ public interface LoopStorage {
         return RecordCipher.createPlaintextCipher();
     }
 
-    /** Returns native memory for random access, which is valid while it is referenced and this storage is open. */
+    /** Returns native memory for random access, which is valid while it is referenced and this storage is open. The row cache shrinks by it for good. */
     default MemorySegment allocateMemory(int byteCount) {
         return Arena.ofAuto().allocate(byteCount, Long.BYTES);
     }

@@ -73,6 +73,7 @@ public final class FileStorage {
                 encryption,
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
                 AnonymousMemory::prefaultMemory,
+                AnonymousMemory::releaseMemory,
                 new PacedExecutor(log, syncIntervalNanos),
                 checkpoint,
                 maintenance,

@@ -32,6 +32,7 @@ public final class LoopRows {
     public final TaskBarrier barrier = new TaskBarrier();
     final CachePreloader preloader;
     final SnapshotBudget snapshotBudget;
+    final MemoryBudget memoryBudget;
     private final PagePool pool;
     private WriteBuffer activeBuffer;
 
@@ -46,15 +47,16 @@ public final class LoopRows {
             Engine engine,
             KeyFilter filter,
             PagePool pool,
-            MemoryPrefaulter prefaulter,
+            MemoryBudget memoryBudget,
             SnapshotBudget snapshotBudget) {
         this.snapshotBudget = snapshotBudget;
         this.context = context;
         this.loopExecutor = loop.executor();
         this.engine = engine;
-        long cacheBytes = context.settings().getRowCacheBytes() / loop.loopCount();
-        this.cache = new FilteredCache(new RowCache(prefaulter::allocateMemory, cacheBytes), filter);
-        this.preloader = new CachePreloader(this, cacheBytes);
+        this.memoryBudget = memoryBudget;
+        RowCache rowCache = memoryBudget.createCache();
+        this.cache = new FilteredCache(rowCache, filter);
+        this.preloader = new CachePreloader(this, rowCache.getRingBytes());
         this.lookupKey = new LookupKey(filter.getHasher());
         this.filter = filter;
         this.pool = pool;

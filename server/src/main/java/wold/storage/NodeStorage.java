@@ -34,7 +34,7 @@ public final class NodeStorage implements AutoCloseable {
     private final StallDetectingDisk stallDetector;
 
     private final PagePool pool;
-    private final MemoryPrefaulter prefaulter;
+    private final MemoryBudget memoryBudget;
     private final KeyFilterStore filterStore;
     private final Checkpointer checkpointer;
     private final InstallCommitter committer;
@@ -57,8 +57,7 @@ public final class NodeStorage implements AutoCloseable {
         this.disk = disk;
         this.pool = new PagePool(
                 context.environment().allocator(), context.settings().getWriteBufferBytes());
-        this.prefaulter = new MemoryPrefaulter(
-                context.environment().allocator(), context.environment().prefaulter(), pool);
+        this.memoryBudget = new MemoryBudget(context.environment(), context.settings(), pool, loopContexts.size());
         KeyFilter filter = new KeyFilter(context, disk.engine().getMetadata().lineage());
         this.checkpointer = new Checkpointer(
                 context, disk, pool, loopContexts.getFirst().random().nextLong());
@@ -71,7 +70,7 @@ public final class NodeStorage implements AutoCloseable {
                         checkpointer,
                         committer,
                         stallDetector,
-                        new LoopRows(context, loop, disk.engine(), filter, pool, prefaulter, snapshotBudget)))
+                        new LoopRows(context, loop, disk.engine(), filter, pool, memoryBudget, snapshotBudget)))
                 .toList();
         this.keyRotation = new KeyRotation(context, disk, checkpointer, loops);
         this.filterStore = new KeyFilterStore(context, disk.engine(), filter);
@@ -161,6 +160,7 @@ public final class NodeStorage implements AutoCloseable {
     public void tick(int loopIndex) {
         checkpointer.tick(loops.get(loopIndex).getRows().getActiveBuffer());
         loops.get(loopIndex).getRows().preloader.tick();
+        memoryBudget.resizeCache(loopIndex);
         if (loopIndex != 0) {
             return;
         }
@@ -185,9 +185,7 @@ public final class NodeStorage implements AutoCloseable {
                         context.environment().maintenanceExecutor(),
                         disk.segments()::deleteSurplusSpare);
             }
-            if (prefaulter.pollStep()) {
-                context.environment().readExecutor().execute(prefaulter::runStep);
-            }
+            memoryBudget.pollWrites();
         }
     }
 

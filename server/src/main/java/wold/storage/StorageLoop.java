@@ -250,6 +250,7 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
 
     @Override
     public MemorySegment allocateMemory(int byteCount) {
+        rows.memoryBudget.addLedgerBytes(byteCount);
         MemorySegment memory = rows.context.environment().allocator().apply(byteCount);
         // The allocator of a simulated node uses the heap.
         return memory.isNative() ? memory : LoopStorage.super.allocateMemory(byteCount);

@@ -1,10 +1,10 @@
 package wold.item;
 
-import java.util.UUID;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import wold.item.TableDefinition.KeyAttribute;
 import wold.item.TableDefinition.KeyType;
 
@@ -61,7 +61,8 @@ public final class RandomItems {
 
     private String createText() {
         if (random.nextInt(3) == 0) {
-            char[] text = ((random.nextBoolean() ? "" : "id#") + new UUID(random.nextLong(), random.nextLong())).toCharArray();
+            char[] text = ((random.nextBoolean() ? "" : "id#") + new UUID(random.nextLong(), random.nextLong()))
+                    .toCharArray();
             if (random.nextInt(4) == 0) {
                 text[random.nextInt(text.length)] = "-/:`gAFé".charAt(random.nextInt(8));
             }

@@ -98,6 +98,7 @@ public final class StorageTestNode implements AutoCloseable, Clock {
                         masterKeys, new SplittableRandom(seed), EncryptionSettings.DEFAULT_ROTATION_INTERVAL_MILLIS),
                 byteCount -> MemorySegment.ofArray(new byte[(int) byteCount]),
                 _ -> {},
+                memory -> memory.fill((byte) -1),
                 createExecutor(),
                 createExecutor(),
                 createExecutor(),

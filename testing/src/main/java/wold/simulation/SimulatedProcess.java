@@ -90,6 +90,7 @@ public final class SimulatedProcess {
                 SimulatedKeys.createSettings(cluster, machine),
                 byteCount -> MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]),
                 _ -> {},
+                memory -> memory.fill((byte) -1),
                 new SerialExecutor(() -> 0),
                 new SerialExecutor(() -> machine.checkpointByteCostNanos),
                 new SerialExecutor(() -> 0),

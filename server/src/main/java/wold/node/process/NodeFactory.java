@@ -116,6 +116,7 @@ final class NodeFactory {
                 defaults.forwarding(),
                 defaults.storage()
                         .withMemoryBytes(resources.getStorageBytes())
+                        .withLedgerBytes(resources.getLedgerBytes())
                         .withMaxReplayBytes(resources.getMaxReplayBytes())
                         .withTrustDisk(trustDisk),
                 defaults.raft().withMaxLogBytes(resources.getRaftLogBytes() / resources.loopCount()),

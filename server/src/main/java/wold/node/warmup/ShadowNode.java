@@ -62,6 +62,7 @@ final class ShadowNode implements Network, AutoCloseable {
                         Long.MAX_VALUE),
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
                 _ -> {},
+                _ -> {},
                 storageTasks::add,
                 storageTasks::add,
                 storageTasks::add,

@@ -22,7 +22,6 @@ public final class PagePool {
     private final Map<Long, ArrayDeque<MemorySegment>> freePagesBySize = new HashMap<>();
     private final AtomicLong usedBytes = new AtomicLong();
     private long allocatedBytes;
-    private long minAllocatedBytes;
 
     public PagePool(LongFunction<MemorySegment> allocator, long budgetBytes) {
         this.allocator = allocator;
@@ -52,14 +51,13 @@ public final class PagePool {
 
     public synchronized boolean lacksReserve() {
         return allocatedBytes + pageBytes <= budgetBytes
-                && (allocatedBytes < minAllocatedBytes
-                        || (long) getFreePages(pageBytes).size() * pageBytes
-                                < Math.min(budgetBytes / RESERVE_DIVISOR, allocatedBytes));
+                && (long) getFreePages(pageBytes).size() * pageBytes
+                        < Math.min(budgetBytes / RESERVE_DIVISOR, allocatedBytes);
     }
 
-    /** Extends the reserve until {@code share} of the budget is allocated. */
-    public synchronized void setMinAllocatedShare(double share) {
-        minAllocatedBytes = (long) (budgetBytes * share);
+    /** Returns the highest size that the pages have had, free ones included. */
+    public synchronized long getAllocatedBytes() {
+        return allocatedBytes;
     }
 
     /** Adds resident pages. The first touch of a page can take milliseconds, which a loop must not spend. Blocks. */

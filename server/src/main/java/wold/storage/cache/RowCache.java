@@ -13,7 +13,7 @@ import wold.storage.buffer.LookupKey;
 /**
  * One loop's current values of recently used rows, absent ones included. Entries lie in a ring and are evicted in order,
  * except that one used since the last lap gets a second chance. A linear-probing table, whose slots hold a hash above an
- * entry's position, finds them.
+ * entry's position, finds them. The ring can {@link #shrinkTo shrink}, so that other users get its memory.
  */
 public final class RowCache {
     private static final int ALIGNMENT_BYTES = 16;
@@ -27,12 +27,15 @@ public final class RowCache {
 
     private static final int HEADER_BYTES = 16;
     private static final int USED_FLAG = Integer.MIN_VALUE;
-    private static final int BYTES_PER_SLOT = 96;
+    private static final int BYTES_PER_SLOT = 160;
     private static final int MIN_SLOT_COUNT = 8;
     private static final long MAX_RING_BYTES = (long) Integer.MAX_VALUE * ALIGNMENT_BYTES;
 
     /** Bounds the work of one insertion when nearly every entry was used. */
     private static final int MAX_SECOND_CHANCE_COUNT = 32;
+
+    /** Bounds the work of one call of {@link #shrinkTo}. */
+    private static final int MAX_SHRINK_BYTES = 256 << 10;
 
     private final WriteAdmission admission = new WriteAdmission();
     private final MemorySegment slots;
@@ -40,6 +43,9 @@ public final class RowCache {
     private final long maxEntryCount;
     private final MemorySegment ring;
     private long entryCount;
+
+    /** The size of the ring's part that may hold entries. */
+    private long ringBytes;
 
     /** The bytes from here to {@link #evictionOffset} are free; the previous lap's entries follow up to lapEnd. */
     private long writeOffset;
@@ -51,12 +57,13 @@ public final class RowCache {
     /** Never read; it keeps the compiler from removing the prefetching loads. */
     int prefetchSum;
 
-    public RowCache(LongFunction<MemorySegment> allocator, long budgetBytes) {
-        long totalBytes = Math.min(budgetBytes, MAX_RING_BYTES);
+    public RowCache(LongFunction<MemorySegment> allocator, long maxBytes) {
+        long totalBytes = Math.min(maxBytes, MAX_RING_BYTES);
         slotCount = Math.max(MIN_SLOT_COUNT, totalBytes / BYTES_PER_SLOT);
         maxEntryCount = slotCount * 3 / 4;
         slots = allocator.apply(slotCount * Long.BYTES);
         ring = allocator.apply(Math.max(ALIGNMENT_BYTES, totalBytes - slots.byteSize()));
+        ringBytes = ring.byteSize();
         // The first few writes would otherwise fault in every page of slots, on a loop.
         clearEntries();
     }
@@ -65,9 +72,66 @@ public final class RowCache {
         slots.fill((byte) 0);
         entryCount = 0;
         writeOffset = 0;
-        evictionOffset = ring.byteSize();
-        lapEnd = ring.byteSize();
+        evictionOffset = ringBytes;
+        lapEnd = ringBytes;
         hasWrapped = false;
+    }
+
+    public MemorySegment getRing() {
+        return ring;
+    }
+
+    /** No entry is, or will be, beyond this offset of the ring. */
+    public long getRingBytes() {
+        return ringBytes;
+    }
+
+    /** Returns the offset of the ring up to which entries have been written. */
+    public long getFilledBytes() {
+        return hasWrapped ? ringBytes : writeOffset;
+    }
+
+    /** Takes one step toward a size of {@code maxBytes}, slots included, and evicts the entries at the ring's end. */
+    public void shrinkTo(long maxBytes) {
+        boolean hasPreviousLap = evictionOffset < lapEnd;
+        long newRingBytes = Math.max(
+                Math.max(ALIGNMENT_BYTES, maxBytes - slots.byteSize()),
+                (hasPreviousLap ? lapEnd : writeOffset) - MAX_SHRINK_BYTES);
+        if (newRingBytes >= ringBytes) {
+            return;
+        }
+        ringBytes = newRingBytes;
+        while (evictionOffset < lapEnd && lapEnd > ringBytes) {
+            lapEnd = removeLastEntry(evictionOffset, lapEnd);
+        }
+        if (evictionOffset == lapEnd) {
+            while (writeOffset > ringBytes) {
+                writeOffset = removeLastEntry(0, writeOffset);
+            }
+            evictionOffset = ringBytes;
+            lapEnd = ringBytes;
+        }
+    }
+
+    /** Returns the offset of the removed entry, or {@code startOffset} without one. An offset is an entry's if a slot has it. */
+    private long removeLastEntry(long startOffset, long endOffset) {
+        for (long entry = endOffset - ALIGNMENT_BYTES; entry >= startOffset; entry -= ALIGNMENT_BYTES) {
+            int size = ring.get(JAVA_INT_UNALIGNED, entry + SIZE_OFFSET);
+            int hash = ring.get(JAVA_INT_UNALIGNED, entry + HASH_OFFSET);
+            if (size > 0 && size <= endOffset - entry && hasSlot(hash, createSlot(hash, entry))) {
+                removeEntry(entry);
+                return entry;
+            }
+        }
+        return startOffset;
+    }
+
+    private boolean hasSlot(int hash, long expected) {
+        long index = getHomeIndex(hash);
+        while (getSlot(index) != 0 && getSlot(index) != expected) {
+            index = getNextIndex(index);
+        }
+        return getSlot(index) != 0;
     }
 
     /** Returns the value, null if the row is known to be absent, or {@link ShardStore#NOT_CACHED}. */
@@ -129,7 +193,7 @@ public final class RowCache {
 
     /** Returns whether a quarter of the cache has never been filled, which is left for rows that are in use. */
     boolean hasSpareCapacity() {
-        return !hasWrapped && writeOffset < ring.byteSize() / 4 * 3 && entryCount < maxEntryCount / 4 * 3;
+        return !hasWrapped && writeOffset < ringBytes / 4 * 3 && entryCount < maxEntryCount / 4 * 3;
     }
 
     boolean isInsertOnly(int tableId) {
@@ -165,7 +229,7 @@ public final class RowCache {
                 uncachedHashes[--firstEntryIndex] = getEntry(slot);
             }
         }
-        long lastOffset = ring.byteSize() - 1;
+        long lastOffset = ringBytes - 1;
         for (int i = firstEntryIndex; i < count; i++) {
             long entry = uncachedHashes[i];
             sum += ring.get(JAVA_BYTE, entry)
@@ -218,7 +282,7 @@ public final class RowCache {
 
     private void insertEntry(LookupKey key, MemorySegment source, long valueOffset, int valueLength) {
         int entryBytes = getEntryBytes(key, valueLength);
-        if (entryBytes > ring.byteSize() / 4) {
+        if (entryBytes > ringBytes / 4) {
             return;
         }
         if (!hasRoom(entryBytes)) {
@@ -248,14 +312,14 @@ public final class RowCache {
 
     private void evictEntries(int entryBytes) {
         for (int secondChanceCount = 0; !hasRoom(entryBytes); ) {
-            if (evictionOffset == ring.byteSize() && evictionOffset == lapEnd) {
+            if (evictionOffset == ringBytes && evictionOffset == lapEnd) {
                 lapEnd = writeOffset;
                 writeOffset = 0;
                 evictionOffset = 0;
                 hasWrapped = true;
             } else if (evictionOffset == lapEnd) {
-                evictionOffset = ring.byteSize();
-                lapEnd = ring.byteSize();
+                evictionOffset = ringBytes;
+                lapEnd = ringBytes;
             } else {
                 long entry = evictionOffset;
                 int size = ring.get(JAVA_INT_UNALIGNED, entry + SIZE_OFFSET);

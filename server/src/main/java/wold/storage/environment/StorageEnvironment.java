@@ -13,6 +13,7 @@ import wold.runtime.Marker;
  *
  * @param allocator returns zeroed memory of the given size; heap segments over byte arrays will do
  * @param prefaulter makes a part of such memory resident without changing it; may do nothing
+ * @param releaser returns a part of such memory, which is never used again, to the system; may do nothing
  * @param logExecutor runs one task at a time; writes and syncs the log
  * @param checkpointExecutor runs one task at a time; writes checkpoints, compacts, and commits every change of the store
  * @param maintenanceExecutor runs one task at a time, in order; reads and installs snapshots, preallocates the log
@@ -25,6 +26,7 @@ public record StorageEnvironment(
         EncryptionSettings encryption,
         LongFunction<MemorySegment> allocator,
         Consumer<MemorySegment> prefaulter,
+        Consumer<MemorySegment> releaser,
         Executor logExecutor,
         Executor checkpointExecutor,
         Executor maintenanceExecutor,
@@ -37,6 +39,7 @@ public record StorageEnvironment(
                 encryption,
                 allocator,
                 prefaulter,
+                releaser,
                 logExecutor,
                 checkpointExecutor,
                 maintenanceExecutor,

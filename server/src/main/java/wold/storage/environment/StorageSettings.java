@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
  * Limits of one node's storage.
  *
  * @param memoryBytes the total for the row cache, the write buffers, the key filter and the index cache; at least 4,096
+ * @param ledgerBytes the budget of {@link wold.runtime.LoopStorage#allocateMemory}, whose unused part goes to the row cache
  * @param checkpointLogBytes a checkpoint starts once this much log was written since the last one started
  * @param checkpointIntervalNanos a checkpoint starts this long after the last one if anything was written
  * @param maxSegmentBytes log segments start at 1/64 of this size and double up to it
@@ -26,7 +27,8 @@ public record StorageSettings(
         int logBlockBytes,
         long reserveBytes,
         boolean trustDisk,
-        long maxReplayBytes) {
+        long maxReplayBytes,
+        long ledgerBytes) {
     public static final StorageSettings DEFAULT =
             new StorageSettings(1L << 30, 768L << 20, TimeUnit.SECONDS.toNanos(60), 64 << 20, 4096, 512L << 20, false);
 
@@ -59,7 +61,8 @@ public record StorageSettings(
                 logBlockBytes,
                 reserveBytes,
                 trustDisk,
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                0);
     }
 
     /** Returns the size at which a group commit takes no further batch. Over the duration of a sync, it is the log's highest rate. */
@@ -69,6 +72,10 @@ public record StorageSettings(
 
     public StorageSettings withMemoryBytes(long newMemoryBytes) {
         return StorageSettingsBuilder.builder(this).memoryBytes(newMemoryBytes).build();
+    }
+
+    public StorageSettings withLedgerBytes(long newLedgerBytes) {
+        return StorageSettingsBuilder.builder(this).ledgerBytes(newLedgerBytes).build();
     }
 
     /** Also lowers {@code checkpointLogBytes}, since the log grows on during a checkpoint. */
@@ -88,8 +95,9 @@ public record StorageSettings(
         return maxSegmentBytes / 512;
     }
 
-    public long getRowCacheBytes() {
-        return memoryBytes / 100 * 50;
+    /** Returns the size of the row cache beside write buffers and a ledger that have taken {@code takenBytes} together. */
+    public long getRowCacheBytes(long takenBytes) {
+        return memoryBytes / 100 * 50 + Math.max(0, getWriteBufferBytes() + ledgerBytes - takenBytes);
     }
 
     public long getWriteBufferBytes() {

@@ -9,6 +9,7 @@ import static wold.storage.file.Libc.linkFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -18,6 +19,7 @@ import org.agrona.UnsafeApi;
 public final class AnonymousMemory {
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x2 | 0x20 | 0x4000;
+    private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_POPULATE_WRITE = 23;
     private static final long MAP_FAILED = -1;
@@ -48,5 +50,14 @@ public final class AnonymousMemory {
                 MemorySegment.ofAddress(memory.address() - pageOffset),
                 pageOffset + memory.byteSize(),
                 MADV_POPULATE_WRITE);
+    }
+
+    /** Returns the whole pages of {@code memory} to the system, after which they are zero. */
+    public static void releaseMemory(MemorySegment memory) {
+        long startAddress = BitUtil.align(memory.address(), (long) UnsafeApi.pageSize());
+        long byteCount = (memory.address() + memory.byteSize() - startAddress) & -UnsafeApi.pageSize();
+        if (byteCount > 0) {
+            invokeFunction(MADVISE, MemorySegment.ofAddress(startAddress), byteCount, MADV_DONTNEED);
+        }
     }
 }
