@@ -202,13 +202,31 @@ public final class AdmissionPolicy {
 
     /** Outcomes on disk may take four times {@code maxLedgerBytes}. Large ones get half, and the last sixteenth is for small details. */
     public @Nullable Refusal checkSpilledOutcome(int byteCount, long spilledBytes, long maxLedgerBytes) {
-        long reservedBytes = byteCount > SMALL_OUTCOME_BYTES ? 2 * maxLedgerBytes : maxLedgerBytes / 4;
-        return checkReasonDetail(spilledBytes + reservedBytes, maxLedgerBytes);
+        return checkReasonDetail(spilledBytes + getReservedBytes(byteCount, maxLedgerBytes), maxLedgerBytes);
+    }
+
+    /** Returns the length of the largest item that the two checks accept, or -1 if {@link #checkReasonDetail} refuses. Counts no refusal. */
+    public static int getMaxDetailBytes(long spilledBytes, long maxLedgerBytes, int inlineBytes) {
+        if (hasOutcomeSpace(spilledBytes + getReservedBytes(Integer.MAX_VALUE, maxLedgerBytes), maxLedgerBytes)) {
+            return Integer.MAX_VALUE;
+        }
+        if (hasOutcomeSpace(spilledBytes + getReservedBytes(SMALL_OUTCOME_BYTES, maxLedgerBytes), maxLedgerBytes)) {
+            return SMALL_OUTCOME_BYTES;
+        }
+        return hasOutcomeSpace(spilledBytes, maxLedgerBytes) ? inlineBytes : -1;
+    }
+
+    private static long getReservedBytes(int outcomeBytes, long maxLedgerBytes) {
+        return outcomeBytes > SMALL_OUTCOME_BYTES ? 2 * maxLedgerBytes : maxLedgerBytes / 4;
+    }
+
+    private static boolean hasOutcomeSpace(long spilledBytes, long maxLedgerBytes) {
+        return spilledBytes < 4 * maxLedgerBytes;
     }
 
     /** Checks an item or message of any size in a vote. Together with the other actions', it can spill the outcome. */
     public @Nullable Refusal checkReasonDetail(long spilledBytes, long maxLedgerBytes) {
-        return refuseIf(spilledBytes >= 4 * maxLedgerBytes, Refusal.OUTCOME_STORAGE);
+        return refuseIf(!hasOutcomeSpace(spilledBytes, maxLedgerBytes), Refusal.OUTCOME_STORAGE);
     }
 
     // Reads at a leader.

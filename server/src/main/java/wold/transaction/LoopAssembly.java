@@ -19,8 +19,8 @@ import wold.trace.SpanRecorder;
 import wold.transaction.backup.SnapshotHost;
 import wold.transaction.client.RequestRouter;
 import wold.transaction.contention.ConflictModes;
+import wold.transaction.contention.ConflictWindows;
 import wold.transaction.contention.ContentionTracker;
-import wold.transaction.contention.DeferredPrepares;
 import wold.transaction.coordinator.AttemptDecider;
 import wold.transaction.coordinator.AttemptFinisher;
 import wold.transaction.coordinator.AttemptTable;
@@ -47,6 +47,8 @@ import wold.transaction.participant.OutcomeQueries;
 import wold.transaction.participant.Participant;
 import wold.transaction.participant.PlainAttempts;
 import wold.transaction.participant.PlainWriter;
+import wold.transaction.participant.RecordResolver;
+import wold.transaction.participant.Recorder;
 import wold.transaction.participant.TailItems;
 import wold.transaction.participant.VoteAdmission;
 import wold.transaction.participant.VoteReporter;
@@ -74,7 +76,7 @@ final class LoopAssembly {
     final LedgerPagePool ledgerPages;
     final BatchClock markClock;
     final ContentionTracker contention;
-    final DeferredPrepares deferrals;
+    final ConflictWindows windows;
     final LoadControl loadControl;
     final Admission admission;
     final Watermarks watermarks;
@@ -131,8 +133,8 @@ final class LoopAssembly {
         resends = new ResendPolicy(router, timers, settings);
         outcomes = new OutcomeCounters();
         conflictModes = new ConflictModes();
-        contention = new ContentionTracker(timers, markClock, context.random(), initialSettings.clientTimeoutMillis());
-        deferrals = new DeferredPrepares(markClock);
+        contention = new ContentionTracker(timers, context.random(), initialSettings.hotConflictCount());
+        windows = new ConflictWindows(markClock);
         admission = new Admission(
                 router,
                 timers,
@@ -165,12 +167,20 @@ final class LoopAssembly {
         var items = new TailItems(context, timers, markClock, admission, memory, conflictModes);
         var indexChanges = new IndexChanges();
         var waiters = new MarkWaiters(context, timers, admission, memory);
-        var writeSets = new WriteSetEvaluator(timers, contention, memory, conflictModes, items, indexChanges);
-        var hotItems = new HotItemPolicy(context, markClock, contention, deferrals, memory, conflictModes, items);
-        var outcomeQueries =
-                new OutcomeQueries(context, router, timers, markClock, admission, watermarks, memory, sender, items);
+        var writeSets = new WriteSetEvaluator(timers, contention, windows, memory, conflictModes, items, indexChanges);
+        var hotItems = new HotItemPolicy(context, contention, windows, conflictModes, items);
+        var outcomeQueries = new OutcomeQueries(
+                context, router, timers, markClock, admission, watermarks, memory, sender, items, windows);
         var reporter = new VoteReporter(context, timers, sender, spans, storage.getSyncHistory());
-        var resolver = new VoteResolver(context, contention, sender, items);
+        var resolver = new VoteResolver(context, sender, items);
+        var recorder = new Recorder(
+                context,
+                admission,
+                memory,
+                items,
+                indexChanges,
+                writeSets,
+                new RecordResolver(scratch, windows, items, tokens, writeSets, reporter));
         var voter = new Voter(
                 context,
                 markClock,
@@ -183,14 +193,26 @@ final class LoopAssembly {
                 hotItems,
                 writeSets,
                 outcomeQueries,
-                waiters);
+                waiters,
+                windows,
+                recorder);
         var voteSweeper =
                 new VoteSweeper(context, timers, watermarks, watermarkSender, sender, resends, settings, items);
         var participant = new Participant(
-                context, markClock, admission, memory, sender, items, resolver, voter, voteSweeper, outcomeQueries);
+                context,
+                markClock,
+                admission,
+                memory,
+                sender,
+                items,
+                resolver,
+                voter,
+                recorder,
+                voteSweeper,
+                outcomeQueries);
 
         var attempts = new AttemptTable(context.random().nextLong());
-        var prepares = new PrepareSender(context, timers, markClock, contention, sender);
+        var prepares = new PrepareSender(context, timers, markClock, sender);
         var finisher =
                 new AttemptFinisher(context, timers, watermarks, watermarkSender, sender, resends, settings, attempts);
         var decider = new AttemptDecider(
@@ -198,7 +220,6 @@ final class LoopAssembly {
                 router,
                 timers,
                 markClock,
-                contention,
                 admission,
                 memory,
                 scratch,
@@ -231,7 +252,9 @@ final class LoopAssembly {
                 writeSets,
                 hotItems,
                 outcomeQueries,
-                new PlainAttempts(context, router, timers, admission, scratch, items, waiters, voter, coordinator));
+                new PlainAttempts(context, router, timers, admission, scratch, items, waiters, voter, coordinator),
+                waiters,
+                recorder);
 
         var memoryQueue = new ReadMemoryQueue(timers, policy, memory);
         var readContext = new ReadContext(

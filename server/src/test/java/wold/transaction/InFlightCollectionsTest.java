@@ -40,7 +40,7 @@ class InFlightCollectionsTest {
                 long index = lastIndex - random.nextInt(100);
                 Expected entry = expected.get(index);
                 assertThat(entries.seekEntry(index)).isEqualTo(entry == null ? RetainedEntries.ABSENT : entry.tag());
-                assertThat(entries.findFirstIndex(index, 2, -1))
+                assertThat(entries.findFirstIndex(index, tag -> tag == 2, -1))
                         .isEqualTo(expected.tailMap(index).keySet().stream()
                                 .filter(key -> expected.get(key).tag() == 2)
                                 .findFirst()

@@ -184,7 +184,8 @@ public record SimulationSettings(
                 scheduler.drawElement(List.of(300, standard.voteTimeoutMillis(), 5_000)),
                 scheduler.drawElement(List.of(20, standard.markWaitMillis())),
                 standard.maxLedgerBytes(),
-                drawRequestBytes(scheduler));
+                drawRequestBytes(scheduler),
+                scheduler.drawElement(List.of(0, 1, 1, standard.hotConflictCount())));
     }
 
     /** The minimum admits only a few concurrent writes, so that leaders often refuse. */

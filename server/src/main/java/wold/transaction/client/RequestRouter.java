@@ -541,10 +541,10 @@ public final class RequestRouter {
                     : Math.signum(errorMillis) * Math.max(0.1, roundTripMillis / 100);
         }
         callback.accept(
-                result instanceof Result.Cancelled(List<Reason> reasons, int slotDelayMillis) && slotDelayMillis > 0
+                result instanceof Result.Cancelled(List<Reason> reasons, int retryDelayMillis) && retryDelayMillis > 0
                         // A retry takes as long to reach the item as this request did, so the whole round trip counts.
                         ? new Result.Cancelled(
-                                reasons, (int) Math.max(0, Math.round(slotDelayMillis - getElapsedMillis(pending))))
+                                reasons, (int) Math.max(0, Math.round(retryDelayMillis - getElapsedMillis(pending))))
                         : result,
                 position);
     }

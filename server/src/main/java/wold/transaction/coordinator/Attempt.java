@@ -64,7 +64,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         RELEASED,
         /** A notice has promised a commit if certain votes are durable. */
         NOTIFIED,
-        /** A ConditionalCommit or a final Prepare lets a participant install its vote without a Commit. */
+        /** A final Prepare lets a participant install its vote without a Commit. */
         DELEGATED,
         /** Like RELEASED, but a notice or a delegation forbids a timeout. */
         CANCELLING
@@ -154,7 +154,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     @Nullable
     LastAgent lastAgent;
 
-    int slotDelayMillis;
+    int retryDelayMillis;
     /** The charge for its operations and the items in its outcome, until it is decided. */
     int reservedBytes;
     /** Null unless it was aborted for a lack of memory or disk space. */
@@ -379,7 +379,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         part.recordCount = report.recordCount();
         lastVoteShard = report.durable() ? part.shard : lastVoteShard;
         part.state = report.durable() ? Part.State.DURABLE : Part.State.TENTATIVE;
-        slotDelayMillis = Math.max(slotDelayMillis, report.slotDelayMillis());
+        retryDelayMillis = Math.max(retryDelayMillis, report.retryDelayMillis());
     }
 
     void recordQueryAnswer(Part part, Message.QueryAnswer answer) {
@@ -527,21 +527,6 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         return true;
     }
 
-    /** Returns the participant whose tentative yes is the only vote that is not a durable yes, if it is hot. */
-    @Nullable
-    Part findDecidingPart() {
-        Part deciding = null;
-        for (Part part : parts) {
-            if (part.voteIndex == 0
-                    || !part.reasons.isEmpty()
-                    || (!part.isDurable() && (deciding != null || !part.hot))) {
-                return null;
-            }
-            deciding = part.isDurable() ? deciding : part;
-        }
-        return deciding;
-    }
-
     /** Returns the outcome that the votes held now give if they are durable. */
     Outcome computeOutcome() {
         boolean rejected = false;
@@ -556,7 +541,10 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         if (rejected) {
             var cancelled = new Result.Cancelled(mergeReasons(), -1);
             // The id of a dropped table may come from an outdated catalog, which must not decide the token.
-            return cancelled.hasDeletedTable() || cancelled.hasCode(Reason.Code.STALE_ENTRIES)
+            // The vote of a released attempt can be a no without a reason.
+            return cancelled.reasons().stream().allMatch(Reason.NONE::equals)
+                            || cancelled.hasDeletedTable()
+                            || cancelled.hasCode(Reason.Code.STALE_ENTRIES)
                     ? createAbandonment()
                     : new Outcome.Final(cancelled);
         }
@@ -625,10 +613,10 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         }
     }
 
-    /** Adds the retry slot, which belongs to this attempt's first reply and not to the ledger. */
-    Result addRetrySlot(Result result) {
-        return slotDelayMillis > 0 && result instanceof Result.Cancelled cancelled
-                ? new Result.Cancelled(cancelled.reasons(), slotDelayMillis)
+    /** Adds the retry delay, which belongs to this attempt's first reply and not to the ledger. */
+    Result addRetryDelay(Result result) {
+        return retryDelayMillis > 0 && result instanceof Result.Cancelled cancelled
+                ? new Result.Cancelled(cancelled.reasons(), retryDelayMillis)
                 : result;
     }
 

@@ -9,7 +9,6 @@ import wold.routing.Router;
 import wold.runtime.LoopContext;
 import wold.time.TimerWheel;
 import wold.trace.SpanRecorder;
-import wold.transaction.contention.ContentionTracker;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.loop.OutcomeCounters;
@@ -26,7 +25,7 @@ import wold.transaction.replica.TailTokens;
 import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
 
-/** Turns an attempt's votes into its outcome: it sends Release, the notice, ConditionalCommit, Commit and the reply. */
+/** Turns an attempt's votes into its outcome: it sends Release, the notice, Commit and the reply. */
 public final class AttemptDecider {
     /** The sum of an attempt's margins for growth. They may remain unused, and so do not count against the size limit. */
     private static final int MAX_MARGIN_BYTES = 64 << 10;
@@ -35,7 +34,7 @@ public final class AttemptDecider {
     private final Router router;
     private final TimerWheel timers;
     private final BatchClock markClock;
-    private final ContentionTracker contention;
+
     private final Admission admission;
     private final RequestMemory memory;
     private final ByteWriter scratch;
@@ -51,7 +50,6 @@ public final class AttemptDecider {
             Router router,
             TimerWheel timers,
             BatchClock markClock,
-            ContentionTracker contention,
             Admission admission,
             RequestMemory memory,
             ByteWriter scratch,
@@ -67,7 +65,7 @@ public final class AttemptDecider {
         this.router = router;
         this.timers = timers;
         this.markClock = markClock;
-        this.contention = contention;
+
         this.admission = admission;
         this.memory = memory;
         this.scratch = scratch;
@@ -83,14 +81,7 @@ public final class AttemptDecider {
             return;
         }
         attempt.recordVote(part, report);
-        part.hot |= report.hasHotItem();
-        // Under overload, thousands of items have a conflict by chance, and hot parts are prepared one after another.
-        for (int index = 0; report.hasHotItem() && index < part.reasons.size(); index++) {
-            if (part.reasons.get(index).code() == Reason.Code.CONFLICT) {
-                contention.recordReportedConflict(
-                        attempt.getOperations(part).get(index).key());
-            }
-        }
+
         if (attempt.isReleased() && part.reasons.isEmpty()) {
             // The first Release may have arrived while the participant was loading an item.
             sendResolve(attempt, part, null);
@@ -104,9 +95,6 @@ public final class AttemptDecider {
         } else if (attempt.reportsTentative || attempt.isReleased() || attempt.lastAgent != null) {
             prepares.sendWithheldPrepares(attempt);
             sendNoticeIfComplete(attempt);
-        }
-        if (!attempt.isDelegated() && attempt.findDecidingPart() != null) {
-            attempt.leader.awaitCommit(attempt.index, () -> sendConditionalCommit(attempt));
         }
     }
 
@@ -196,26 +184,6 @@ public final class AttemptDecider {
         appendDecision(attempt, attempt.createAbandonment(), false);
     }
 
-    /** Lets a hot participant clear its mark when its own vote is durable, without a round trip to here. */
-    private void sendConditionalCommit(Attempt attempt) {
-        Part part = attempt.findDecidingPart();
-        if (part != null
-                && attempt.getPhase() == Attempt.Phase.VOTING
-                && !attempt.isReleased()
-                && !attempt.isDelegated()) {
-            attempt.recordDelegation(part);
-            sender.sendToShard(
-                    part.shard,
-                    new Message.ConditionalCommit(
-                            attempt.getId(),
-                            Objects.requireNonNull(part.getVoteId()),
-                            attempt.getEpoch(),
-                            attempt.getTimestamp(),
-                            attempt.getRecordCount()));
-            context.reachFaultPoint("coordinator.afterConditionalCommit");
-        }
-    }
-
     private void sendNoticeIfComplete(Attempt attempt) {
         Caller caller = attempt.firstCaller;
         if (attempt.isNoticeSent() || caller == null || !attempt.leader.canUseNotice(caller)) {
@@ -225,7 +193,7 @@ public final class AttemptDecider {
             attempt.recordNotice(outcome.isCommitted(), markClock.getNanos());
             List<Position> positions = attempt.listVoteIds();
             positions.add(attempt.getId());
-            attempt.leader.sendNotice(caller, attempt.addRetrySlot(outcome.result()), positions, false);
+            attempt.leader.sendNotice(caller, attempt.addRetryDelay(outcome.result()), positions, false);
             context.reachFaultPoint("coordinator.afterNotice");
         }
     }
@@ -343,7 +311,7 @@ public final class AttemptDecider {
     private void replyToCallers(Attempt attempt, Result result) {
         // The attempt's own charge covers one reply.
         Caller firstCaller = attempt.firstCaller;
-        Result reply = attempt.addRetrySlot(result);
+        Result reply = attempt.addRetryDelay(result);
         attempt.answerCallers(caller ->
                 attempt.leader.sendReply(caller, caller.equals(firstCaller) ? reply : admission.admitReplay(reply)));
     }

@@ -251,7 +251,7 @@ public final class Coordinator implements PlainAttempts.Starter {
         attempt.retryLatencyMillis = submit.roundTripMillis();
         attempt.reportsTentative = abandonedAttempt != null || leader.canUseNotice(caller);
         attempt.setInWindow(admission, true);
-        prepares.sendFirstPrepares(attempt, operations);
+        prepares.sendFirstPrepares(attempt);
         context.reachFaultPoint("coordinator.afterBeginAppended");
         return attempt;
     }

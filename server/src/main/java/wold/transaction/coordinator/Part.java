@@ -42,7 +42,7 @@ final class Part {
     State state = State.PREPARED;
     /** Whether its request to be the last agent was declined. */
     boolean delegationDeclined;
-    /** Whether it is prepared after the others, and gets a ConditionalCommit if its vote is the last one missing. */
+    /** Whether it marks hot items, and so votes after the earlier such participants and reports its tentative vote. */
     boolean hot;
     /** The size of its items that the coordinator has accepted; see {@link Message.Prepare}. */
     int allowedBytes;

@@ -1,14 +1,11 @@
 package wold.transaction.coordinator;
 
-import java.util.Objects;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.time.Clock;
 import wold.time.TimerWheel;
-import wold.transaction.contention.ContentionTracker;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Message;
-import wold.transaction.protocol.OperationList;
 import wold.transaction.support.RequestMemory;
 
 /**
@@ -22,30 +19,21 @@ public final class PrepareSender {
     private final LoopContext context;
     private final TimerWheel timers;
     private final Clock batchClock;
-    private final ContentionTracker contention;
+
     private final MessageSender sender;
 
-    public PrepareSender(
-            LoopContext context,
-            TimerWheel timers,
-            Clock batchClock,
-            ContentionTracker contention,
-            MessageSender sender) {
+    public PrepareSender(LoopContext context, TimerWheel timers, Clock batchClock, MessageSender sender) {
+
         this.context = context;
         this.timers = timers;
         this.batchClock = batchClock;
-        this.contention = contention;
+
         this.sender = sender;
     }
 
-    void sendFirstPrepares(Attempt attempt, OperationList operations) {
-        attempt.startNanos = batchClock.getNanos();
-        attempt.lastRoundNanos = attempt.startNanos;
-        orderHotParts(attempt, operations);
+    void sendFirstPrepares(Attempt attempt) {
         for (Part part : attempt.parts) {
-            if (part.state != Part.State.WITHHELD) {
-                sendPrepare(attempt, part, part.hot ? Message.Prepare.Kind.LATER : Message.Prepare.Kind.FIRST);
-            }
+            sendPrepare(attempt, part, Message.Prepare.Kind.FIRST);
         }
     }
 
@@ -118,10 +106,10 @@ public final class PrepareSender {
         }
     }
 
-    /** If {@code attempt.lastAgent} is null, every participant reports its tentative vote; otherwise only hot ones do. */
+    /** Attempts that mark two hot items at once can each win one and cancel each other, so declined participants vote in shard order. */
     private static boolean awaitsOrderedVote(Attempt attempt) {
         for (Part part : attempt.parts) {
-            if (part.voteIndex == 0 && !attempt.isPrepareWithheld(part) && (part.hot || attempt.lastAgent == null)) {
+            if (part.voteIndex == 0 && !attempt.isPrepareWithheld(part) && part.hot) {
                 return true;
             }
         }
@@ -138,30 +126,6 @@ public final class PrepareSender {
             attempt.retryLatencyMillis += (int) (timers.getNowMillis() - attempt.startMillis);
             sendLaterPrepare(attempt, part);
             context.reachFaultPoint("coordinator.afterFinalPrepare");
-        }
-    }
-
-    /**
-     * Attempts that prepare two hot items at once can each win one and abort each other indefinitely. So participants
-     * with hot items are prepared one after another, in shard order, which costs an in-site round trip each.
-     */
-    private void orderHotParts(Attempt attempt, OperationList operations) {
-        for (int index = 0; index < operations.size(); index++) {
-            if (contention.isHot(operations.getKeyPrefix(index))) {
-                attempt.getPart(attempt.operationShards[index]).state = Part.State.WITHHELD;
-            }
-        }
-        Part firstHotPart = null;
-        for (Part part : attempt.parts) {
-            if (part.state == Part.State.WITHHELD && firstHotPart == null) {
-                part.state = Part.State.PREPARED;
-                firstHotPart = part;
-            } else if (part.state == Part.State.WITHHELD) {
-                part.hot = true;
-                Objects.requireNonNull(firstHotPart).hot = true;
-
-                attempt.reportsTentative = true;
-            }
         }
     }
 

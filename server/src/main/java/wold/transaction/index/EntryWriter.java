@@ -73,7 +73,8 @@ public final class EntryWriter {
             // The entries are sorted. Of two with one unique key, either can be outdated, so the second waits until the
             // first is stored.
             Mark mark = items.findConflictingMark(leader, entries.get(index));
-            boolean mayBeOutdated = (mark != null && !recent.isLaterMarkOfOtherItem(mark, key, write.ownerKeys()))
+            boolean mayBeOutdated = leader.hasRecord(key)
+                    || (mark != null && !recent.isLaterMarkOfOtherItem(mark, key, write.ownerKeys()))
                     || recent.mayHaveChangedAfter(key, write.ownerKeys(), request.timestamp())
                     || (index > 0 && Arrays.equals(key, entries.get(index - 1).key()))
                     || readBytes > ShardStore.MAX_LOAD_BYTES;

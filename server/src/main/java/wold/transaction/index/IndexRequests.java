@@ -49,10 +49,9 @@ public final class IndexRequests {
                 var _ = writer.trackEntries(leader);
                 backfills.handleRequest(leader, caller, backfill.index());
             }
-            case IndexRequest.DropIndexes drop -> {
-                leader.dropIndexesBelow(drop.minIndexId());
-                leader.replyAfterCommit(caller, new Result.Committed());
-            }
+            case IndexRequest.DropIndexes drop ->
+                leader.dropIndexesBelow(
+                        drop.minIndexId(), () -> leader.replyAfterCommit(caller, new Result.Committed()));
             case IndexRequest.MeasureCollection measure ->
                 leader.sendReply(
                         caller,

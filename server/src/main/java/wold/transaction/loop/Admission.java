@@ -173,6 +173,12 @@ public final class Admission {
                 == null;
     }
 
+    /** Returns the {@link wold.transaction.protocol.OperationRecord#maxDetailBytes} of a new record. */
+    public int getMaxDetailBytes() {
+        return AdmissionPolicy.getMaxDetailBytes(
+                ledgerPages.getSpilledBytes(), settings.get().maxLedgerBytes(), TokenLedger.MAX_INLINE_BYTES);
+    }
+
     public @Nullable Refusal checkSpilledOutcome(int byteCount) {
         return policy.checkSpilledOutcome(
                 byteCount, ledgerPages.getSpilledBytes(), settings.get().maxLedgerBytes());

@@ -24,7 +24,7 @@ final class CapacityMeter {
     /** 0 until the operation's stored item has been read. */
     private final int[] oldItemUnits;
 
-    private CapacityMeter(List<Operation> operations) {
+    CapacityMeter(List<Operation> operations) {
         this.operations = operations;
         oldItemUnits = new int[operations.size()];
     }

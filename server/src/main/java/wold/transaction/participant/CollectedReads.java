@@ -21,7 +21,7 @@ import wold.transaction.support.TransactionSettings;
  * The selections of multi-shard reads between their two passes, on one leader in one term. A selection that is
  * missing, because it was written, expired or evicted, fails its second pass.
  *
- * <p>A last agent's installs would fail every round of a read, so final Prepares wait here for its second pass. So do
+ * <p>The installs of records and last agents would fail every round of a read, so they wait here for its second pass. So do
  * plain writes, once a read has failed several rounds, and all Prepares, for a page that would otherwise starve.
  */
 public final class CollectedReads {
@@ -33,7 +33,7 @@ public final class CollectedReads {
         public final List<Mark> returnedMarks;
 
         /** The attempt that must remain without a vote. Its read has an empty selection. */
-        private final @Nullable Position excludedAttempt;
+        public final @Nullable Position excludedAttempt;
 
         private final long readId;
         private final Position position;
@@ -56,11 +56,6 @@ public final class CollectedReads {
             this.returnedMarks = returnedMarks;
             this.excludedAttempt = excludedAttempt;
             this.deadlineMillis = deadlineMillis;
-        }
-
-        private boolean isFailedBy(Message.Prepare finalPrepare) {
-            return writesSelection(finalPrepare, selection)
-                    || finalPrepare.attempt().equals(excludedAttempt);
         }
     }
 
@@ -145,14 +140,14 @@ public final class CollectedReads {
 
     boolean wouldFailStarvingPage(Message.Prepare prepare) {
         for (WaitingPage page : waitingPages) {
-            if (page.isStarving && writesSelection(prepare, page.range)) {
+            if (page.isStarving && writesSelection(prepare.operations(), page.range)) {
                 return true;
             }
         }
         return !reads.isEmpty()
                 && expectsSecondPass(read -> read.omitsReports
                         && read.selection instanceof Request.Range
-                        && writesSelection(prepare, read.selection));
+                        && writesSelection(prepare.operations(), read.selection));
     }
 
     void postponeForPage(Message.Prepare prepare, Runnable resume) {
@@ -175,8 +170,8 @@ public final class CollectedReads {
         return false;
     }
 
-    private static boolean writesSelection(Message.Prepare prepare, Request.Selection selection) {
-        for (Operation operation : prepare.operations()) {
+    private static boolean writesSelection(List<Operation> operations, Request.Selection selection) {
+        for (Operation operation : operations) {
             if (WritePrograms.isWrite(operation.program()) && selection.mayDependOnItem(operation.key())) {
                 return true;
             }
@@ -207,9 +202,10 @@ public final class CollectedReads {
         reads.removeIf(read -> read.readId == validatedRead.readId && !read.validated);
     }
 
-    /** Returns whether evaluating {@code finalPrepare} now could fail a read whose second pass is expected soon. */
-    public boolean wouldFailRead(Message.Prepare finalPrepare) {
-        return expectsSecondPass(read -> read.isFailedBy(finalPrepare));
+    /** Returns whether installing {@code operations} now, for {@code attempt} or a plain write, could fail a read whose second pass is expected soon. */
+    boolean wouldFailRead(@Nullable Position attempt, List<Operation> operations) {
+        return expectsSecondPass(read -> writesSelection(operations, read.selection)
+                || (attempt != null && attempt.equals(read.excludedAttempt)));
     }
 
     /** Like {@link #wouldFailRead}, for a plain write of {@code key} and the reads that have failed several rounds. */
@@ -227,9 +223,12 @@ public final class CollectedReads {
         return false;
     }
 
-    public void postponePrepare(Message.Prepare finalPrepare, Runnable resume) {
+    void postponeFinalVote(@Nullable Position attempt, List<Operation> operations, Runnable resume) {
         postponeWrite(
-                postponedPrepares, settings.get().markWaitMillis() / 2, () -> wouldFailRead(finalPrepare), resume);
+                postponedPrepares,
+                settings.get().markWaitMillis() / 2,
+                () -> wouldFailRead(attempt, operations),
+                resume);
     }
 
     void postponePlainWrite(byte[] key, Runnable resume) {

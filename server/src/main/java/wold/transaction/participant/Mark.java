@@ -15,7 +15,7 @@ import wold.transaction.replica.ShardLeader;
  */
 public sealed class Mark permits Vote {
     final ShardLeader leader;
-    /** The index of the entry that holds its changes. */
+    /** The index of the entry that holds its changes, or of its record. */
     public final long index;
 
     public short itemCount;

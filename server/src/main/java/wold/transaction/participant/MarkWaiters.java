@@ -31,6 +31,11 @@ public final class MarkWaiters {
         return postponeWriter(operations, retry, mark.isPending() ? mark::addReader : this::scheduleRetry);
     }
 
+    /** Like {@link #awaitMark}, until {@code pending} is resolved. */
+    boolean awaitRecord(PendingRecord pending, List<Operation> operations, Runnable retry) {
+        return postponeWriter(operations, retry, pending::addListener);
+    }
+
     /** Like {@link #awaitMark}, for a fixed interval. */
     boolean awaitInterval(List<Operation> operations, Runnable retry) {
         return postponeWriter(operations, retry, this::scheduleRetry);

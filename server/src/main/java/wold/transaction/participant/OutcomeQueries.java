@@ -12,6 +12,7 @@ import wold.runtime.Generations;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.time.TimerWheel;
+import wold.transaction.contention.ConflictWindows;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.loop.Watermarks;
@@ -62,6 +63,7 @@ public final class OutcomeQueries {
     private final RequestMemory memory;
     private final MessageSender sender;
     private final TailItems items;
+    private final ConflictWindows windows;
 
     /** By coordinator shard, the highest qualified index of an attempt that is finished, or may have finished under an earlier leader. */
     private final Long2LongHashMap finishedIndexByShard = new Long2LongHashMap(0);
@@ -81,7 +83,9 @@ public final class OutcomeQueries {
             Watermarks watermarks,
             RequestMemory memory,
             MessageSender sender,
-            TailItems items) {
+            TailItems items,
+            ConflictWindows windows) {
+        this.windows = windows;
         this.context = context;
         this.router = router;
         this.timers = timers;
@@ -128,6 +132,12 @@ public final class OutcomeQueries {
      * @param minAgeNanos a lower bound of the time since the client sent the request
      */
     Status checkConflicts(ShardLeader leader, List<Operation> operations, long minAgeNanos, Runnable retry) {
+        for (Operation operation : operations) {
+            Position holder = windows.findHolder(operation.key());
+            if (holder != null && mayHaveFinished(holder)) {
+                return Status.UNKNOWN;
+            }
+        }
         long sendNanos = retrySendNanos == null ? markClock.getNanos() - minAgeNanos : retrySendNanos;
         List<Vote> votes = listQueriedVotes(leader, operations, sendNanos);
         if (votes.isEmpty()) {
@@ -225,15 +235,19 @@ public final class OutcomeQueries {
 
     /** An outcome needs the durable report of the vote at the coordinator, or a notice with its tentative one at the gateway. */
     private boolean mayBeReportedBy(Vote vote, long sendNanos) {
-        // A new vote for a decided attempt answers a delayed copy of its Prepare.
         return vote.term < vote.leader.term
-                || vote.isAttemptDecided(watermarks)
-                || Generations.qualifyIndex(vote.attemptTerm, vote.attemptIndex)
-                        <= finishedIndexByShard.get(vote.attemptShard)
+                || mayHaveFinished(vote.getAttempt())
                 || sendNanos - router.getSiteDelayNanos(vote.coordinatorId) >= vote.durableReportNanos
                 || (vote.noticeNodeId != PeerStatus.NO_NODE
                         && vote.reportedTentative
                         && sendNanos - computePathDelayNanos(vote.coordinatorId, vote.noticeNodeId)
                                 >= vote.createdNanos);
+    }
+
+    /** Returns whether a Prepare of {@code attempt} may be a delayed copy. */
+    private boolean mayHaveFinished(Position attempt) {
+        long index = Generations.qualifyIndex(attempt.term(), attempt.index());
+        return index <= watermarks.getDecidedIndex(attempt.shard())
+                || index <= finishedIndexByShard.get(attempt.shard());
     }
 }

@@ -29,6 +29,7 @@ public final class Participant {
     private final MessageSender sender;
     private final TailItems items;
     private final Voter voter;
+    private final Recorder recorder;
     private final VoteResolver resolver;
     private final VoteSweeper sweeper;
     private final OutcomeQueries outcomeQueries;
@@ -42,6 +43,7 @@ public final class Participant {
             TailItems items,
             VoteResolver resolver,
             Voter voter,
+            Recorder recorder,
             VoteSweeper sweeper,
             OutcomeQueries outcomeQueries) {
         this.context = context;
@@ -52,6 +54,7 @@ public final class Participant {
         this.items = items;
         this.resolver = resolver;
         this.voter = voter;
+        this.recorder = recorder;
         this.sweeper = sweeper;
         this.outcomeQueries = outcomeQueries;
     }
@@ -76,6 +79,7 @@ public final class Participant {
                     stored.vote().timestamp(),
                     stored.vote().reasons(),
                     nowNanos);
+            vote.entryIndex = stored.entryIndex();
             vote.resolution = stored.resolution();
             vote.recordCount = stored.vote().recordCount();
             items.addInheritedMark(
@@ -88,10 +92,22 @@ public final class Participant {
         }
         // A repeated Prepare gets the report of an inherited vote.
         leader.tentativeMarkCount = 0;
+        recorder.recoverRecords(leader);
+    }
+
+    /** The leader's term has ended. */
+    public void discardVotes(ShardLeader leader) {
+        recorder.discardRecords(leader);
+        sweeper.discardMarks(leader);
     }
 
     public void handleMessage(ShardLeader leader, int senderId, Message.CoordinatorMessage message) {
         if (leader.isFenced(message.attempt().shard(), message.senderTerm())) {
+            return;
+        }
+        if (leader.records != null
+                && !(message instanceof Message.Prepare)
+                && awaitRecord(leader, message.attempt(), () -> handleMessage(leader, senderId, message))) {
             return;
         }
         switch (message) {
@@ -102,7 +118,7 @@ public final class Participant {
                 }
                 resolver.handleResolve(leader, senderId, resolve);
             }
-            case Message.ConditionalCommit commit -> resolver.handleConditionalCommit(leader, commit);
+
             case Message.Query query -> handleQuery(leader, senderId, query);
             case Message.OutcomePending pending -> outcomeQueries.handleOutcomePending(leader, pending.query());
         }
@@ -110,12 +126,29 @@ public final class Participant {
 
     /** Returns whether the leader provably has cast no vote for {@code attempt} since its DelegationRequest. */
     public boolean lacksFinalVote(ShardLeader leader, Position attempt, Position requestPosition) {
-        return leader.retainsVotesAfter(requestPosition) && VoteTable.findVote(leader, attempt) == null;
+        return leader.retainsVotesAfter(requestPosition)
+                && VoteTable.findVote(leader, attempt) == null
+                && !RecordQueue.hasDisclosedRecord(leader, attempt);
     }
 
     public void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
-        outcomeQueries.recordFinishedAttempt(release.attempt());
-        resolver.handleOrphanRelease(leader, release);
+        if (!awaitRecord(leader, release.attempt(), () -> handleOrphanRelease(leader, release))) {
+            outcomeQueries.recordFinishedAttempt(release.attempt());
+            resolver.handleOrphanRelease(leader, release);
+        }
+    }
+
+    /** Returns whether {@code attempt} has an unresolved record. If so, {@code handler} runs once that has become a vote. */
+    private static boolean awaitRecord(ShardLeader leader, Position attempt, Runnable handler) {
+        PendingRecord pending = RecordQueue.findByAttempt(leader, attempt);
+        if (pending != null) {
+            pending.addListener(() -> {
+                if (leader.isServing()) {
+                    handler.run();
+                }
+            });
+        }
+        return pending != null;
     }
 
     /** A new vote waits for a starving page, because it could become durable before a distant coordinator answers. */

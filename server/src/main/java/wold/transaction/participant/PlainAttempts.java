@@ -3,6 +3,7 @@ package wold.transaction.participant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.item.Digest;
@@ -97,6 +98,22 @@ public final class PlainAttempts {
                 && vote.isPlainWrite
                 && hasTimeForAttempt(caller)
                 && waiters.awaitMark(vote, List.of(operation), retry);
+    }
+
+    /**
+     * For a write that needs an attempt while its item has unresolved records. Returns false if it conflicts with the last one, which is of
+     * a transaction of this term. Otherwise {@code retry} runs after that record, or {@code caller} is refused.
+     */
+    boolean awaitRecords(ShardLeader leader, Caller caller, Operation operation, Runnable retry) {
+        PendingRecord last =
+                Objects.requireNonNull(Objects.requireNonNull(leader.records).findLastRecord(operation.key()));
+        if (last.record.attempt() != null && !last.isInherited()) {
+            return false;
+        }
+        if (!hasTimeForAttempt(caller) || !waiters.awaitRecord(last, List.of(operation), retry)) {
+            leader.sendReply(caller, new Result.Refused(Result.Cause.TIMEOUT));
+        }
+        return true;
     }
 
     boolean hasTimeForAttempt(Caller caller) {

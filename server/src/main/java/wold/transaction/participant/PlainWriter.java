@@ -9,6 +9,7 @@ import wold.codec.ByteWriter;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.ledger.LedgerEntry;
+import wold.ledger.RecordOrigin;
 import wold.load.AdmissionQueue;
 import wold.load.Refusal;
 import wold.routing.Router;
@@ -18,6 +19,7 @@ import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.OperationRecord;
 import wold.transaction.protocol.Outcome;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
@@ -34,7 +36,7 @@ public final class PlainWriter {
     private record Identity(WriteId id, Digest payload) {}
 
     /** No cancellation, because it is not recorded: another transmission with the same request id can apply. */
-    private static final Result THROTTLED = new Result.Refused(Refusal.OUTCOME_STORAGE);
+    static final Result THROTTLED = new Result.Refused(Refusal.OUTCOME_STORAGE);
 
     private final LoopContext context;
     private final Router router;
@@ -47,6 +49,8 @@ public final class PlainWriter {
     private final HotItemPolicy hotItems;
     private final OutcomeQueries outcomeQueries;
     private final PlainAttempts attempts;
+    private final MarkWaiters waiters;
+    private final Recorder recorder;
 
     public PlainWriter(
             LoopContext context,
@@ -59,7 +63,11 @@ public final class PlainWriter {
             WriteSetEvaluator writeSets,
             HotItemPolicy hotItems,
             OutcomeQueries outcomeQueries,
-            PlainAttempts attempts) {
+            PlainAttempts attempts,
+            MarkWaiters waiters,
+            Recorder recorder) {
+        this.waiters = waiters;
+        this.recorder = recorder;
         this.attempts = attempts;
         this.context = context;
         this.router = router;
@@ -175,7 +183,8 @@ public final class PlainWriter {
         if (refuseWithoutMemory(leader, caller, writeSets.getKnownBytes(leader, operation))) {
             return;
         }
-        WriteSet writeSet = writeSets.evaluateOperations(leader, List.of(operation), false);
+        WriteSet writeSet =
+                writeSets.evaluateOperations(leader, List.of(operation), WriteSetEvaluator.WriterKind.PLAIN_WRITE);
         if (writeSet.status == WriteSet.Status.ITEM_MISSING) {
             items.loadItems(
                     leader,
@@ -183,6 +192,18 @@ public final class PlainWriter {
                     operation.program().length,
                     () -> evaluateWrite(leader, caller, write));
             return;
+        }
+        if (leader.hasRecord(operation.key())
+                && writeSets.admitRecord(leader, List.of(operation))
+                && !writeSet.hasConflict()) {
+            if (writeSet.globalEntries.isEmpty()) {
+                recordWrite(leader, caller, write, freeKey, payload, writeSet);
+                return;
+            }
+            if (attempts.awaitRecords(leader, caller, operation, () -> resumeWrite(leader, caller, write))) {
+                return;
+            }
+            writeSet = WriteSet.createRejection(1, Reason.CONFLICT);
         }
         WriteSet.Effect effect = writeSet.effects.getFirst();
         boolean isWaiting = effect.reason().code() == Reason.Code.CONFLICT && postponeConflict(leader, caller, write);
@@ -233,7 +254,42 @@ public final class PlainWriter {
         return recorded;
     }
 
+    /** Appends a write behind the unresolved records of its item. {@code prediction} is its evaluation without them. */
+    private void recordWrite(
+            ShardLeader leader,
+            Caller caller,
+            Request.Write write,
+            @Nullable Digest ledgerKey,
+            Digest payload,
+            WriteSet prediction) {
+        if (refuseWithoutMemory(
+                leader,
+                caller,
+                write.operation().key().length + Math.max(prediction.itemBytes, prediction.imageBytes))) {
+            return;
+        }
+        RecordOrigin origin = write.resendContext().createOrigin(leader.snapshot.getLastCutEpoch());
+        recorder.recordWrite(
+                leader,
+                caller,
+                write.operation(),
+                ledgerKey == null ? null : new OperationRecord.LedgerKey(ledgerKey, payload, origin));
+        countUntilCommit(leader);
+    }
+
+    private void countUntilCommit(ShardLeader leader) {
+        admission.addUndecided(1);
+        leader.uncommittedWriteCount++;
+        leader.awaitCommit(() -> releaseWrites(leader, 1));
+    }
+
+    /** Returns whether a record or an attempt answers for {@code ledgerKey}. If so, the write is evaluated again, or without memory resent. */
     private boolean awaitAttempt(ShardLeader leader, Caller caller, Request.Write write, Digest ledgerKey) {
+        PendingRecord pending = RecordQueue.findByLedgerKey(leader, ledgerKey);
+        if (pending != null) {
+            waiters.awaitRecord(pending, List.of(write.operation()), () -> resumeWrite(leader, caller, write));
+            return true;
+        }
         return leader.hasPlainAttempt
                 && attempts.awaitRecord(leader, caller, write, ledgerKey, () -> resumeWrite(leader, caller, write));
     }
@@ -256,9 +312,7 @@ public final class PlainWriter {
     }
 
     public void handleDropTable(ShardLeader leader, Caller caller, int tableId) {
-        leader.appendCommand(new Command.DropTable(tableId), true);
-        leader.dropTable(tableId);
-        replyAfterPendingVotes(leader, caller, tableId);
+        leader.dropTable(tableId, () -> replyAfterPendingVotes(leader, caller, tableId));
     }
 
     public void handleSetTableHidden(ShardLeader leader, Caller caller, Request.SetTableHidden request) {
@@ -402,15 +456,15 @@ public final class PlainWriter {
         if (change != null && change.isWrite()) {
             items.addWrite(leader, writeSet, index);
         }
-        admission.addUndecided(1);
-        leader.uncommittedWriteCount++;
-        // The retry slot belongs to this reply, and not to the ledger.
+        // The retry delay belongs to this reply, and not to the ledger.
         leader.replyAfterCommit(
                 caller,
                 effect.reason().code() == Reason.Code.CONFLICT
-                        ? new Result.Cancelled(List.of(effect.reason()), hotItems.planPlainRetry(leader, write))
+                        ? new Result.Cancelled(
+                                List.of(effect.reason()),
+                                hotItems.planRetry(leader, write.operation(), write.roundTripMillis(), false))
                         : result);
-        leader.awaitCommit(() -> releaseWrites(leader, 1));
+        countUntilCommit(leader);
         context.reachFaultPoint("writer.afterWriteAppended");
     }
 

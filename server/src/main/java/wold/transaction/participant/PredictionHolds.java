@@ -2,9 +2,11 @@ package wold.transaction.participant;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
 
 /**
@@ -34,8 +36,20 @@ public final class PredictionHolds {
 
     private PredictionHolds() {}
 
+    /** Passes the result of each of {@code operations} that maintains an index to the holds. */
+    static void recordVote(ShardLeader leader, List<Operation> operations, WriteSet writeSet) {
+        for (int index = 0; index < Math.min(operations.size(), writeSet.effects.size()); index++) {
+            if (operations.get(index).indexes() != null) {
+                recordResult(
+                        leader,
+                        operations.get(index),
+                        writeSet.effects.get(index).reason().code() == Reason.Code.STALE_ENTRIES);
+            }
+        }
+    }
+
     /** Ends the hold of an action with entries. A prediction that only assumed a new item says nothing about other writers. */
-    static void recordVote(ShardLeader leader, Operation action, boolean isStale) {
+    private static void recordResult(ShardLeader leader, Operation action, boolean isStale) {
         StaleVote vote = findStaleVote(leader, action.key());
         if (vote != null && action.entryDigest() != 0) {
             // The record stays, since a stale vote on another item can cause another attempt.

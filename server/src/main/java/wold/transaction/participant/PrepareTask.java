@@ -31,6 +31,16 @@ final class PrepareTask implements Runnable {
         meter = CapacityMeter.extractRequest(prepare.operations());
     }
 
+    /** The vote of a released attempt marks nothing, unless a coordinator of release 0.5.0 could take it for a cancellation. */
+    WriteSetEvaluator.WriterKind getWriterKind() {
+        if (prepare.released() && (leader.records != null || leader.isVersion6Active())) {
+            return WriteSetEvaluator.WriterKind.NON_MARKING;
+        }
+        return prepare.delegation() == null
+                ? WriteSetEvaluator.WriterKind.VOTE
+                : WriteSetEvaluator.WriterKind.FINAL_VOTE;
+    }
+
     /** The term may have ended, or the coordinator been fenced, since the Prepare arrived. */
     @Override
     public void run() {

@@ -4,7 +4,6 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
 import wold.item.KeyLayout;
@@ -142,8 +141,12 @@ public final class TailItems {
         });
     }
 
-    /** Runs {@code action} once the pending votes on the table are resolved, unless the term ends first. */
+    /** Runs {@code action} once the present records and the pending votes on the table are resolved, unless the term ends first. */
     public static void awaitPendingVotes(ShardLeader leader, int tableId, Runnable action) {
+        leader.awaitRecords(() -> awaitMarks(leader, tableId, action));
+    }
+
+    private static void awaitMarks(ShardLeader leader, int tableId, Runnable action) {
         List<Mark> marks = ItemMarks.listPendingMarks(leader.marks, tableId);
         int[] remainingCount = {marks.size() + 1};
         Runnable countDown = () -> {
@@ -164,12 +167,27 @@ public final class TailItems {
 
     /** Adds a plain write, which the entry at {@code index} installs. */
     void addWrite(ShardLeader leader, WriteSet writeSet, long index) {
+        addWrite(leader, writeSet, index, index);
+    }
+
+    /** Adds a plain write that is ordered at {@code index}, and that the entry at {@code installIndex} installs. */
+    void addWrite(ShardLeader leader, WriteSet writeSet, long index, long installIndex) {
         Mark mark = new Mark(leader, index, clock.getNanos());
-        mark.changes = IntStream.range(0, writeSet.effects.size())
-                .mapToObj(writeSet::getChange)
-                .toList();
+        mark.changes = writeSet.listChanges();
         addMark(mark, writeSet.effects, false);
-        resolveMark(mark, Resolution.INSTALLED, index);
+        resolveMark(mark, Resolution.INSTALLED, installIndex);
+    }
+
+    /** Adds the vote of a record, and installs the changes of {@code writeSet} if it is a yes. Its checks may coexist with shared marks. */
+    void addRecordedVote(Vote vote, WriteSet writeSet) {
+        boolean isYes = vote.isPending();
+        vote.changes = isYes ? writeSet.listChanges() : null;
+        addMark(vote, isYes ? writeSet.effects : List.of(), true);
+        VoteTable.addVote(vote.leader, vote.getAttempt());
+        vote.resolvedIndex = vote.entryIndex;
+        if (isYes) {
+            resolveMark(vote, Resolution.INSTALLED, vote.entryIndex);
+        }
     }
 
     /** The checks of an inherited vote are shared in any table, since its mode may have changed. */
@@ -184,7 +202,7 @@ public final class TailItems {
     }
 
     /** Each of {@code effects} must have a change. */
-    void addMark(Mark mark, List<Effect> effects, boolean isInherited) {
+    void addMark(Mark mark, List<Effect> effects, boolean sharesChecks) {
         ShardLeader leader = mark.leader;
         leader.addMark(mark);
         for (Effect effect : effects) {
@@ -195,7 +213,13 @@ public final class TailItems {
                             ? 0
                             : PayloadSizes.getItemBytes(change.capture().oldImage()));
             mark.hasGlobalEntry |= KeyLayout.isGlobalEntry(change.key());
-            boolean isShared = !change.isWrite() && (isInherited || conflictModes.isPipelined(change.key()));
+            PendingRecord record = leader.records == null ? null : leader.records.findLastRecord(change.key());
+            if (record != null && record.index < mark.index) {
+                throw Invariants.createViolation(
+                        "shard=%d marks an item at index=%d that has an earlier unresolved record",
+                        leader.shard, mark.index);
+            }
+            boolean isShared = !change.isWrite() && (sharesChecks || conflictModes.isPipelined(change.key()));
             ItemMarks.addChange(leader.marks, change, mark.itemCount++, effect.keyHash(), isShared);
             if (change.isWrite()) {
                 largeSizes.removeLength(leader, change.key());

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.Generations;
 import wold.runtime.PeerStatus;
-import wold.transaction.contention.ContentionTracker;
 import wold.transaction.loop.Watermarks;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.Message;
@@ -27,7 +26,7 @@ public final class Vote extends Mark {
     /** The node that last sent a message about the attempt. */
     int coordinatorId = PeerStatus.NO_NODE;
 
-    int slotDelayMillis;
+    int retryDelayMillis;
 
     /** When its Prepare arrived; 0 for an inherited vote. */
     long requestNanos;
@@ -37,8 +36,8 @@ public final class Vote extends Mark {
     /** The number of its changes with a stream record. */
     int recordCount;
 
-    /** The first hot item that it marks. */
-    ContentionTracker.@Nullable Contention hotItem;
+    /** The index by which later entries refer to it: its own, or that of the result of its record. */
+    long entryIndex;
     /** Whether the coordinator was told of it before it was durable. */
     boolean reportedTentative;
 
@@ -79,6 +78,7 @@ public final class Vote extends Mark {
         attemptTerm = attempt.term();
         attemptIndex = attempt.index();
         this.term = term;
+        entryIndex = index;
         this.timestamp = timestamp;
         this.reasons = reasons;
         reservedBytes = PayloadSizes.getReasonBytes(reasons);
@@ -115,6 +115,10 @@ public final class Vote extends Mark {
         return attemptShard == prepare.attempt().shard()
                 && (term < leader.term || writerId == prepare.writerId())
                 && (attemptTerm < prepare.attempt().term() || (abandoned != null && attemptIndex < abandoned.index()));
+    }
+
+    boolean isRecorded() {
+        return entryIndex != index;
     }
 
     boolean isAttemptDecided(Watermarks watermarks) {

@@ -59,14 +59,15 @@ public final class VoteAdmission {
             loadKeys(task, unmeasuredKeys);
             return null;
         }
-        WriteSet writeSet = writeSets.evaluateOperations(leader, operations, true);
+        WriteSet writeSet = writeSets.evaluateOperations(leader, operations, task.getWriterKind());
         switch (writeSet.status) {
             case ACCEPTED, REJECTED -> {
                 return admitVote(task, writeSet.itemBytes) && admitImages(task.prepare, writeSet.imageBytes)
                         ? writeSet
                         : null;
             }
-            case ITEM_MISSING -> loadItems(task, operations, true);
+            case ITEM_MISSING ->
+                loadItems(task, operations, task.getWriterKind() != WriteSetEvaluator.WriterKind.NON_MARKING);
             case LOAD_EXCEEDED -> {
                 if (admitImages(task.prepare, writeSet.imageBytes)) {
                     writeSets.appendEarlyImages(leader, operations, writeSet);

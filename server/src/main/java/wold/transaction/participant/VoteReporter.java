@@ -49,11 +49,18 @@ public final class VoteReporter {
                         durable,
                         vote.reasons,
                         vote.writeUnits,
-                        vote.slotDelayMillis,
-                        vote.hotItem != null,
+                        vote.retryDelayMillis,
                         vote.leader.getEpoch(vote.index),
                         vote.timestamp,
                         vote.recordCount));
+    }
+
+    /** Reports the vote of a record, which is durable from its evaluation. */
+    void reportRecordedVote(Vote vote) {
+        if (vote.term == vote.leader.term) {
+            recordSpan(vote, context.clock().getNanos());
+        }
+        sendReport(vote, true);
     }
 
     public void onProgress(ShardLeader leader) {
@@ -94,7 +101,7 @@ public final class VoteReporter {
                 leader.firstTentativeIndex = mark.index;
                 return;
             }
-            if (mark instanceof Vote vote) {
+            if (mark instanceof Vote vote && !vote.isRecorded()) {
                 context.reachFaultPoint("participant.afterVoteCommitted");
                 recordSpan(vote, nowNanos);
                 sendReport(vote, true);
@@ -103,7 +110,7 @@ public final class VoteReporter {
     }
 
     private void recordSpan(Vote vote, long nowNanos) {
-        long startNanos = vote.createdNanos;
+        long startNanos = vote.requestNanos;
         var span = new Span.Participant(
                 vote.getAttempt().computeTraceId(),
                 vote.leader.shard,

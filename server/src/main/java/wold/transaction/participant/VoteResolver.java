@@ -1,7 +1,6 @@
 package wold.transaction.participant;
 
 import wold.runtime.LoopContext;
-import wold.transaction.contention.ContentionTracker;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
@@ -12,13 +11,13 @@ import wold.transaction.replica.ShardLeader;
 /** Installs or releases each vote once, as its coordinator directs. */
 public final class VoteResolver {
     private final LoopContext context;
-    private final ContentionTracker contention;
+
     private final MessageSender sender;
     private final TailItems items;
 
-    public VoteResolver(LoopContext context, ContentionTracker contention, MessageSender sender, TailItems items) {
+    public VoteResolver(LoopContext context, MessageSender sender, TailItems items) {
         this.context = context;
-        this.contention = contention;
+
         this.sender = sender;
         this.items = items;
     }
@@ -47,14 +46,6 @@ public final class VoteResolver {
         }
     }
 
-    void handleConditionalCommit(ShardLeader leader, Message.ConditionalCommit commit) {
-        Vote vote = VoteTable.findVote(leader, commit.attempt());
-        // A vote under another id may replace one that a failover lost, and then the attempt can still commit with it.
-        if (vote != null && vote.getId().equals(commit.voteId())) {
-            leader.awaitCommit(vote.index, () -> installConditionally(vote, commit));
-        }
-    }
-
     void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
         Vote vote = VoteTable.findVote(leader, release.attempt());
         if (vote != null && vote.getId().equals(release.voteId())) {
@@ -72,11 +63,6 @@ public final class VoteResolver {
 
     void releaseVote(Vote vote) {
         resolveVote(vote, Resolution.RELEASED, false);
-    }
-
-    private void installConditionally(Vote vote, Message.ConditionalCommit commit) {
-        installVote(vote, commit.epoch(), commit.timestamp(), commit.recordCount(), false);
-        context.reachFaultPoint("participant.afterConditionalInstall");
     }
 
     /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
@@ -98,14 +84,12 @@ public final class VoteResolver {
             return;
         }
         long index = vote.leader.appendCommand(
-                new Command.Resolve(vote.index, resolution, drop, timestampDelta, recordCount), false);
+                new Command.Resolve(vote.entryIndex, resolution, drop, timestampDelta, recordCount), false);
         if (drop) {
             VoteTable.dropVote(vote);
         }
         if (wasPending) {
-            if (resolution == Resolution.INSTALLED && vote.term == vote.leader.term && !vote.installedAtOnce) {
-                contention.recordHold(vote.hotItem, vote.createdNanos);
-            }
+
             items.resolveMark(vote, resolution, index);
         }
     }

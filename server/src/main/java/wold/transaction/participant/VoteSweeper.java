@@ -92,7 +92,7 @@ public final class VoteSweeper {
         }
         if (isApplied && vote.isAttemptDecided(watermarks)) {
             VoteTable.dropVote(vote);
-            droppedIndexes.addLong(vote.index);
+            droppedIndexes.addLong(vote.entryIndex);
             return true;
         }
         queryIfOverdue(vote);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.LoopContext;
 import wold.time.TimestampClock;
+import wold.transaction.contention.ConflictWindows;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.protocol.Command;
 import wold.transaction.protocol.ItemChange;
@@ -19,7 +20,7 @@ import wold.transaction.replica.ShardLeader;
 import wold.transaction.support.BatchClock;
 import wold.transaction.support.RequestMemory;
 
-/** Answers Prepare. {@link #castYesVote} is the only place where a yes vote is cast. */
+/** Answers Prepare. A yes vote is cast only in {@link #castYesVote}, or for a record in {@link RecordResolver}. */
 public final class Voter {
 
     private static final Comparator<Position> ATTEMPT_ORDER = Comparator.comparingInt(Position::shard)
@@ -38,6 +39,8 @@ public final class Voter {
     private final HotItemPolicy hotItems;
     private final OutcomeQueries outcomeQueries;
     private final MarkWaiters waiters;
+    private final ConflictWindows windows;
+    private final Recorder recorder;
     private final Consumer<PrepareTask> answerPrepare = this::answerPrepare;
 
     public Voter(
@@ -52,7 +55,11 @@ public final class Voter {
             HotItemPolicy hotItems,
             WriteSetEvaluator writeSets,
             OutcomeQueries outcomeQueries,
-            MarkWaiters waiters) {
+            MarkWaiters waiters,
+            ConflictWindows windows,
+            Recorder recorder) {
+        this.windows = windows;
+        this.recorder = recorder;
         this.waiters = waiters;
         this.context = context;
         this.markClock = markClock;
@@ -73,16 +80,17 @@ public final class Voter {
         CollectedReads reads = leader.collectedReads;
         if (reads != null
                 && prepare.delegation() != null
-                && reads.wouldFailRead(prepare)
+                && reads.wouldFailRead(prepare.attempt(), prepare.operations())
+                && !hotItems.needsRecord(leader, prepare)
                 && admission.hasFinalVoteMemory()) {
             int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
             memory.getFinalVoteBudget().addBytes(requestBytes);
-            reads.postponePrepare(prepare, () -> {
+            reads.postponeFinalVote(prepare.attempt(), prepare.operations(), () -> {
                 memory.getFinalVoteBudget().addBytes(-requestBytes);
                 task.run();
             });
             context.reachFaultPoint("participant.afterFinalPreparePostponed");
-        } else if (!hotItems.deferPrepare(leader, prepare, task)) {
+        } else {
             answerPrepare(task);
         }
     }
@@ -95,9 +103,17 @@ public final class Voter {
         if (abandonedVote != null) {
             resolver.releaseVote(abandonedVote);
         }
+        if (prepare.abandonedAttempt() != null) {
+            windows.closeWindows(prepare.abandonedAttempt(), prepare.operations());
+        }
         Vote vote = VoteTable.findVote(leader, prepare.attempt());
         if (vote != null) {
             reportVote(task, vote, true);
+            return;
+        }
+        PendingRecord pending = RecordQueue.findByAttempt(leader, prepare.attempt());
+        if (pending != null) {
+            pending.coordinatorId = task.senderId;
             return;
         }
         if (!ownsOperations(leader, prepare.operations())) {
@@ -148,7 +164,7 @@ public final class Voter {
             if (!prepare.replacesVote() && leader.lacksSpace(prepare.operations())) {
                 return new Message.SpaceRefusal(prepare.attempt(), leader.shard);
             }
-            return hotItems.createAnswerWithoutVote(leader, prepare);
+            return hotItems.requestDelegation(leader, prepare);
         }
         if (leader.retainsVotesAfter(delegation.requestPosition())
                 || prepare.kind() == Message.Prepare.Kind.MUST_VOTE) {
@@ -168,19 +184,42 @@ public final class Voter {
         if (delegation != null && delegation.epoch() != 0) {
             leader.snapshot.observeEpoch(delegation.epoch());
         }
-        if (task.prepare.allowedBytes() == Message.Prepare.TOO_LARGE) {
-            rejectLargeAttempt(task);
-            return;
-        }
+
         if (leader.predictionHolds != null
                 && operations.stream().anyMatch(operation -> PredictionHolds.delaysOperation(leader, operation))
                 && waiters.awaitInterval(operations, task)) {
             return;
         }
+        boolean isTooLarge = task.prepare.allowedBytes() == Message.Prepare.TOO_LARGE;
+        if (delegation != null
+                && !isTooLarge
+                && hotItems.needsRecord(leader, task.prepare)
+                && writeSets.admitRecord(leader, operations)) {
+            if (admission.hasFinalVoteMemory()) {
+                hotItems.recordAvoidedConflicts(leader, operations);
+                recorder.recordPrepare(task, delegation, assignTimestamp(leader, delegation));
+            }
+            return;
+        }
+        PendingRecord inherited = RecordQueue.findInherited(leader, operations);
+        if (inherited != null) {
+            // Its attempt may have been reported, so it proves no conflict. Without memory, the Prepare is repeated.
+            waiters.awaitRecord(inherited, operations, task);
+            return;
+        }
+        windows.closeWindows(task.prepare.attempt(), operations);
+        if (isTooLarge) {
+            rejectLargeAttempt(task);
+            return;
+        }
         WriteSet writeSet = admission.evaluatePrepare(task);
-        if (writeSet != null && writeSet.status == WriteSet.Status.ACCEPTED) {
+        if (writeSet == null) {
+            return;
+        }
+        if (writeSet.status == WriteSet.Status.ACCEPTED
+                && task.getWriterKind() != WriteSetEvaluator.WriterKind.NON_MARKING) {
             castYesVote(task, writeSet);
-        } else if (writeSet != null) {
+        } else {
             rejectPrepare(task, writeSet);
         }
     }
@@ -190,7 +229,7 @@ public final class Voter {
         Message.Prepare prepare = task.prepare;
         Message.Delegation delegation = prepare.delegation();
         if (leader.predictionHolds != null) {
-            recordPredictions(leader, prepare.operations(), writeSet);
+            PredictionHolds.recordVote(leader, prepare.operations(), writeSet);
         }
         List<Integer> writeUnits = task.meter == null ? List.of() : task.meter.addUnits(leader, writeSet.effects);
         long timestamp = assignTimestamp(leader, delegation);
@@ -201,8 +240,8 @@ public final class Voter {
         vote.recordCount = writeSet.recordCount;
         if (delegation != null && leader.retainsVotesAfter(delegation.requestPosition())) {
             resolver.installFinalVote(vote, delegation.recordCount() + vote.recordCount);
+            hotItems.recordFinalVote(vote, prepare.operations());
         }
-        hotItems.recordVote(vote, prepare);
         reportVote(task, vote, false);
     }
 
@@ -217,20 +256,21 @@ public final class Voter {
         List<Operation> predicted = operations.stream()
                 .filter(operation -> operation.entryDigest() != 0)
                 .toList();
-        WriteSet validation = writeSets.evaluateOperations(task.leader, predicted, true);
+        WriteSet validation =
+                writeSets.evaluateOperations(task.leader, predicted, WriteSetEvaluator.WriterKind.NON_MARKING);
         if (validation.status == WriteSet.Status.ITEM_MISSING) {
             admission.loadItems(task, predicted, false);
         } else if (validation.effects.stream()
                 .map(effect -> effect.reason().code())
                 .anyMatch(code -> code == Reason.Code.STALE_ENTRIES || code == Reason.Code.CONDITION_FAILED)) {
-            recordPredictions(task.leader, predicted, validation);
+            PredictionHolds.recordVote(task.leader, predicted, validation);
             castAbandoningVote(task);
         } else if (admission.admitVote(task, 0)) {
             rejectPrepare(task, WriteSet.createRejection(operations.size(), Reason.TOO_LARGE));
         }
     }
 
-    /** Votes no with the reasons of {@code writeSet}, unless a conflicting mark may be of an attempt that has ended. */
+    /** Votes no with the reasons of {@code writeSet}, which can all be NONE for a released attempt, unless a conflicting mark may be of an attempt that has ended. */
     private void rejectPrepare(PrepareTask task, WriteSet writeSet) {
         ShardLeader leader = task.leader;
         Message.Prepare prepare = task.prepare;
@@ -248,8 +288,8 @@ public final class Voter {
         long minAgeNanos = outcomeQueries.computePathDelayNanos(task.senderId, prepare.noticeNodeId());
         switch (outcomeQueries.checkConflicts(leader, operations, minAgeNanos, task)) {
             case PROVEN -> {
-                recordPredictions(leader, operations, writeSet);
-                castNoVote(task, admission.admitReasons(writeSet));
+                PredictionHolds.recordVote(leader, operations, writeSet);
+                castNoVote(task, admission.admitReasons(writeSet).subList(0, operations.size()));
             }
             // A further wait would hold the attempt's other items, and two attempts with notices could deadlock.
             case UNKNOWN -> castAbandoningVote(task);
@@ -267,7 +307,7 @@ public final class Voter {
         long index = task.leader.appendCommand(
                 new Command.Vote(task.prepare.attempt(), reasons, timestamp, 0, ItemChange.NO_CHANGES), true);
         Vote vote = addVote(task, index, timestamp, reasons, List.of());
-        hotItems.recordVote(vote, task.prepare);
+        vote.retryDelayMillis = hotItems.planRetry(task.leader, task.prepare, reasons);
         reportVote(task, vote, false);
     }
 
@@ -282,7 +322,7 @@ public final class Voter {
         vote.writerId = prepare.writerId();
         vote.noticeNodeId = prepare.noticeNodeId();
         vote.isFinal = prepare.delegation() != null;
-        vote.hotItem = hotItems.findFirstHotItem(prepare);
+
         items.addMark(vote, effects, false);
         VoteTable.addVote(leader, prepare.attempt());
         context.reachFaultPoint("participant.afterVoteAppended");
@@ -302,7 +342,7 @@ public final class Voter {
         if (leader.isCommitted(vote.index)) {
             reporter.sendReport(vote, true);
         } else if (!vote.reasons.isEmpty()
-                || ((task.prepare.reportsTentative() || hotItems.awaitsConditionalCommit(vote, task.prepare))
+                || (task.prepare.reportsTentative()
                         && (isRepeated || leader.collectedReads == null || !leader.collectedReads.omitsReport(vote)))) {
             vote.reportedTentative = true;
             reporter.sendReport(vote, false);
@@ -315,17 +355,6 @@ public final class Voter {
      */
     private static boolean mayWaitFor(Position attempt, Mark entryMark) {
         return !(entryMark instanceof Vote holder) || ATTEMPT_ORDER.compare(attempt, holder.getAttempt()) > 0;
-    }
-
-    private static void recordPredictions(ShardLeader leader, List<Operation> operations, WriteSet writeSet) {
-        for (int index = 0; index < Math.min(operations.size(), writeSet.effects.size()); index++) {
-            if (operations.get(index).indexes() != null) {
-                PredictionHolds.recordVote(
-                        leader,
-                        operations.get(index),
-                        writeSet.effects.get(index).reason().code() == Reason.Code.STALE_ENTRIES);
-            }
-        }
     }
 
     /** A token must not cancel itself. The coordinator repeats the Prepare, by when the orphan vote is released. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.transaction.protocol.ItemChange;
@@ -77,8 +78,23 @@ final class WriteSet {
         return writeSet;
     }
 
+    /** Call it after the last operation. */
+    void appendLocalEntries() {
+        if (localEntries != null && status == Status.ACCEPTED) {
+            effects.addAll(localEntries);
+        }
+    }
+
+    boolean hasConflict() {
+        return effects.stream().anyMatch(effect -> effect.reason.code() == Reason.Code.CONFLICT);
+    }
+
     ItemChange getChange(int index) {
         return Objects.requireNonNull(effects.get(index).change);
+    }
+
+    List<ItemChange> listChanges() {
+        return IntStream.range(0, effects.size()).mapToObj(this::getChange).toList();
     }
 
     ByteWriter writeChanges(ByteWriter writer) {

@@ -9,6 +9,7 @@ import wold.item.KeyLayout;
 import wold.runtime.ShardStore;
 import wold.time.TimerWheel;
 import wold.transaction.contention.ConflictModes;
+import wold.transaction.contention.ConflictWindows;
 import wold.transaction.contention.ContentionTracker;
 import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.participant.ItemMarks.Item;
@@ -16,6 +17,7 @@ import wold.transaction.participant.WriteSet.Effect;
 import wold.transaction.participant.WriteSet.Status;
 import wold.transaction.protocol.EntryWrite;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.OperationRecord;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
@@ -27,7 +29,20 @@ import wold.transaction.support.RequestMemory;
 /** Checks the operations of votes and plain writes against a leader's marks and fences, and passes their items to {@link ItemEvaluator}. */
 @SuppressWarnings("ReferenceEquality")
 public final class WriteSetEvaluator {
+    /** Decides what conflicts with a writer, besides marks. */
+    enum WriterKind {
+        /** Unresolved records and conflict windows. */
+        VOTE,
+        /** Unresolved records. Its first Prepare has passed the conflict windows. */
+        FINAL_VOTE,
+        /** Nothing, since its result is never installed without a record. */
+        NON_MARKING,
+        /** Conflict windows. If its item has an unresolved record, the result is only a prediction. */
+        PLAIN_WRITE
+    }
+
     private final ContentionTracker contention;
+    private final ConflictWindows windows;
 
     private final ConflictModes conflictModes;
     private final TailItems items;
@@ -39,6 +54,7 @@ public final class WriteSetEvaluator {
     public WriteSetEvaluator(
             TimerWheel timers,
             ContentionTracker contention,
+            ConflictWindows windows,
             RequestMemory memory,
             ConflictModes conflictModes,
             TailItems items,
@@ -46,6 +62,7 @@ public final class WriteSetEvaluator {
         this.indexChanges = indexChanges;
         evaluator = new ItemEvaluator(indexChanges, items::hashKey);
         this.contention = contention;
+        this.windows = windows;
 
         this.conflictModes = conflictModes;
         this.items = items;
@@ -53,12 +70,8 @@ public final class WriteSetEvaluator {
         this.timers = timers;
     }
 
-    /**
-     * Changes no mark, and appends only the first entry of an added index.
-     *
-     * @param isVote whether the global entries are predicted already, instead of being a result
-     */
-    WriteSet evaluateOperations(ShardLeader leader, List<Operation> operations, boolean isVote) {
+    /** Changes no mark, and appends only the first entry of an added index. */
+    WriteSet evaluateOperations(ShardLeader leader, List<Operation> operations, WriterKind kind) {
         var writeSet = new WriteSet(operations.size());
 
         for (int index = 0; index < operations.size(); index++) {
@@ -73,22 +86,57 @@ public final class WriteSetEvaluator {
             Operation operation = operations.get(index);
             int hash = items.hashKey(operation.key());
             Item item = ItemMarks.findItem(leader.marks, operation.key(), hash);
-            Reason rejection = findRejection(leader, operation, hash, item);
+            Reason rejection = findRejection(leader, operation, kind, hash, item);
             if (rejection != null) {
                 ItemEvaluator.addEffect(leader, operation, new Effect(null, rejection, null, hash), writeSet);
                 continue;
             }
-            byte[] oldItem = readsItem(leader, operation) ? items.getValue(leader, operation.key(), item) : null;
+            byte[] oldItem = (kind == WriterKind.NON_MARKING
+                            ? ItemEvaluator.needsOldItem(leader, operation)
+                            : readsItem(leader, operation))
+                    ? items.getValue(leader, operation.key(), item)
+                    : null;
             if (oldItem == ShardStore.NOT_CACHED) {
                 writeSet.status = Status.ITEM_MISSING;
                 break;
             }
             requireIndexes(leader, operation);
-            evaluator.evaluateOperation(leader, operation, oldItem, hash, isVote, writeSet);
+            evaluator.evaluateOperation(leader, operation, oldItem, hash, kind != WriterKind.PLAIN_WRITE, writeSet);
         }
-        if (writeSet.localEntries != null && writeSet.status == Status.ACCEPTED) {
-            writeSet.effects.addAll(writeSet.localEntries);
+        writeSet.appendLocalEntries();
+        return writeSet;
+    }
+
+    /** Returns whether no mark or fence rejects {@code operations}. If so, it appends the fences that their record needs. */
+    boolean admitRecord(ShardLeader leader, List<Operation> operations) {
+        for (Operation operation : operations) {
+            int hash = items.hashKey(operation.key());
+            Item item = ItemMarks.findItem(leader.marks, operation.key(), hash);
+            if (findRejection(leader, operation, WriterKind.NON_MARKING, hash, item) != null) {
+                return false;
+            }
         }
+        operations.forEach(operation -> requireIndexes(leader, operation));
+        return true;
+    }
+
+    /** Takes nothing from {@code leader} but the items. The status of the result is never LOAD_EXCEEDED. */
+    WriteSet evaluateRecord(ShardLeader leader, OperationRecord record) {
+        var writeSet = new WriteSet(record.operations().size());
+        for (Operation operation : record.operations()) {
+            byte[] key = operation.key();
+            byte[] oldItem = ItemEvaluator.needsOldItem(record, operation) ? items.getValue(leader, key) : null;
+            if (oldItem == ShardStore.NOT_CACHED) {
+                writeSet.status = Status.ITEM_MISSING;
+                return writeSet;
+            }
+            evaluator.evaluateOperation(
+                    record, operation, oldItem, items.hashKey(key), record.attempt() != null, writeSet);
+            if (record.attempt() != null && writeSet.itemBytes > record.allowedBytes()) {
+                return WriteSet.createRejection(record.operations().size(), Reason.TOO_LARGE);
+            }
+        }
+        writeSet.appendLocalEntries();
         return writeSet;
     }
 
@@ -98,9 +146,16 @@ public final class WriteSetEvaluator {
     }
 
     /** Returns the reason of a mark or a fence that rejects {@code operation}, whatever its item's value is. */
-    private @Nullable Reason findRejection(ShardLeader leader, Operation operation, int hash, @Nullable Item item) {
+    private @Nullable Reason findRejection(
+            ShardLeader leader, Operation operation, WriterKind kind, int hash, @Nullable Item item) {
         byte[] key = operation.key();
-        boolean isMarked = items.findConflictingMark(leader, operation, hash, item) != null;
+        boolean isMarked = items.findConflictingMark(leader, operation, hash, item) != null
+                || switch (kind) {
+                    case VOTE -> leader.hasRecord(key) || windows.findHolder(key) != null;
+                    case FINAL_VOTE -> leader.hasRecord(key);
+                    case NON_MARKING -> false;
+                    case PLAIN_WRITE -> windows.findHolder(key) != null;
+                };
         if (KeyLayout.isGlobalEntry(key)) {
             // The item's participant rejects a deleted table, and a change of a dropped index is not installed.
             if (isMarked) {
@@ -173,10 +228,14 @@ public final class WriteSetEvaluator {
             if (effect.change() != null
                     && effect.change().isWrite()
                     && !KeyLayout.isGlobalEntry(effect.change().key())) {
-                leader.snapshot.appendBeforeImage(effect.change().key(), effect.oldItem());
-                reserveImageMemory(leader, PayloadSizes.getItemBytes(effect.oldItem()));
+                appendBeforeImage(leader, effect.change().key(), effect.oldItem());
             }
         }
+    }
+
+    void appendBeforeImage(ShardLeader leader, byte[] key, byte @Nullable [] oldItem) {
+        leader.snapshot.appendBeforeImage(key, oldItem);
+        reserveImageMemory(leader, PayloadSizes.getItemBytes(oldItem));
     }
 
     /** For {@link Status#LOAD_EXCEEDED}: the before-images are appended in several steps. */

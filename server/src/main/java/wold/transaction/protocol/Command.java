@@ -56,6 +56,17 @@ public sealed interface Command {
     record Resolve(long voteIndex, Resolution resolution, boolean drop, long timestampDelta, int recordCount)
             implements Command {}
 
+    /** Marks nothing, and is pending like a yes vote until its {@link ResolveRecord}. Needs cluster version 6. */
+    record RecordOperations(OperationRecord record) implements Command {}
+
+    /**
+     * Replaces the record at {@code recordIndex} by its {@code result}: a Write, a RecordOutcome, or a Vote whose id is the position of the
+     * record. The changes of that vote are installed at once, and later entries refer to it by the index of this one.
+     *
+     * @param recordCount as in {@link Resolve}
+     */
+    record ResolveRecord(long recordTerm, long recordIndex, int recordCount, Command result) implements Command {}
+
     /** Removes resolved votes. */
     record DropVotes(long[] voteIndexes) implements Command {}
 

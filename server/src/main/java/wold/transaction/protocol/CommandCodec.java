@@ -7,6 +7,7 @@ import static wold.transaction.protocol.FieldCodec.writeDigest;
 import java.util.List;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.codec.DecodingException;
 import wold.item.HashRange;
 import wold.item.StreamView;
 import wold.ledger.RecordOrigin;
@@ -42,7 +43,10 @@ public final class CommandCodec {
         // These need cluster version 6, and are the forms of wold.transaction.packing.EntryPacker.
         PACKED_VOTE,
         PACKED_DECISION,
-        PACKED_RESOLVE
+        PACKED_RESOLVE,
+        // These need cluster version 6 too.
+        RECORD_OPERATIONS,
+        RESOLVE_RECORD
     }
 
     private static final Type[] TYPES = Type.values();
@@ -99,6 +103,14 @@ public final class CommandCodec {
                         .writeBoolean(resolve.drop())
                         .writeVarint(resolve.timestampDelta())
                         .writeVarint(resolve.recordCount());
+            case Command.RecordOperations entry -> entry.record().writeTo(writeType(writer, Type.RECORD_OPERATIONS));
+            case Command.ResolveRecord resolve ->
+                writeCommand(
+                        writeType(writer, Type.RESOLVE_RECORD)
+                                .writeVarint(resolve.recordTerm())
+                                .writeVarint(resolve.recordIndex())
+                                .writeVarint(resolve.recordCount()),
+                        resolve.result());
             case Command.Write write ->
                 writeLeadingTimestamp(writeType(writer, Type.WRITE), write.timestamp())
                         .writeRaw(write.changes(), 0, write.changes().length);
@@ -266,6 +278,21 @@ public final class CommandCodec {
                 body.readBoolean(),
                 body.hasRemaining() ? body.readVarlong() : 0,
                 body.hasRemaining() ? body.readVarint() : 0);
+    }
+
+    public static Command.ResolveRecord readResolveRecord(ByteReader body) {
+        return new Command.ResolveRecord(
+                body.readVarlong(), body.readVarlong(), body.readVarint(), readRecordResult(body));
+    }
+
+    private static Command readRecordResult(ByteReader reader) {
+        Type type = readType(reader);
+        return switch (type) {
+            case VOTE -> readVote(reader);
+            case WRITE -> new Command.Write(readLeadingTimestamp(reader), reader.readRaw(reader.getRemaining()));
+            case RECORD_OUTCOME -> readRecordOutcome(reader);
+            default -> throw new DecodingException("the result of a record has type=" + type);
+        };
     }
 
     public static Command.RecordOutcome readRecordOutcome(ByteReader body) {

@@ -104,7 +104,7 @@ public sealed interface Message {
 
         /** The answers that a participant without a vote may give instead of casting one. */
         public enum Kind {
-            /** DelegationRequest. The participant may also defer its vote. */
+            /** DelegationRequest. A participant of release 0.5.0 may also defer its vote. */
             FIRST,
             /** DelegationRequest. */
             LATER,
@@ -136,26 +136,17 @@ public sealed interface Message {
             int recordCount)
             implements CoordinatorMessage {}
 
-    /** Commit of exactly {@code voteId} once that is durable, as Begin and all other votes are. No other vote changes. */
-    record ConditionalCommit(Position attempt, Position voteId, int epoch, long timestamp, int recordCount)
-            implements CoordinatorMessage {
-        @Override
-        public long senderTerm() {
-            return attempt.term();
-        }
-    }
-
     record Query(Position attempt, long senderTerm) implements CoordinatorMessage {}
 
-    /** A vote; after a conflict, {@code slotDelayMillis} is the time from its evaluation to the caller's retry slot. */
+    /** A vote; after a conflict, {@code retryDelayMillis} is the time from its evaluation to that of the caller's retry. */
     record VoteReport(
             Position attempt,
             Position voteId,
             boolean durable,
             List<Reason> reasons,
             List<Integer> writeUnits,
-            int slotDelayMillis,
-            boolean hasHotItem,
+            int retryDelayMillis,
+
             int epoch,
             long timestamp,
             int recordCount)
@@ -167,8 +158,8 @@ public sealed interface Message {
     }
 
     /**
-     * Answers a Prepare of a hot item in a pipelined table: the participant has no vote at {@code tailPosition}, keeps
-     * nothing, and asks to be the last agent. {@code weight} is the recent number of requests that a mark would reject.
+     * Answers a Prepare of a hot item: the participant has no vote at {@code tailPosition}, logs
+     * nothing, and asks for a final Prepare after all other votes. {@code weight} is the recent number of requests that a mark would reject.
      */
     record DelegationRequest(Position attempt, Position tailPosition, int weight) implements ParticipantMessage {
         @Override

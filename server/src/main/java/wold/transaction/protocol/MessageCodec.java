@@ -125,11 +125,7 @@ public final class MessageCodec {
                 beginMessage(nodeId, address, Type.SIZE_REPORT, report.attempt())
                         .writeVarint(report.participantShard())
                         .writeVarint(report.itemBytes());
-            case Message.ConditionalCommit commit -> {
-                ByteWriter writer = beginMessage(nodeId, address, Type.CONDITIONAL_COMMIT, commit.attempt());
-                writePosition(writer, commit.voteId());
-                writer.writeVarint(commit.epoch()).writeLong(commit.timestamp()).writeVarint(commit.recordCount());
-            }
+
             case Message.Query query ->
                 beginMessage(nodeId, address, Type.QUERY, query.attempt()).writeVarint(query.senderTerm());
             case Message.FinalizeAcknowledgement acknowledgement ->
@@ -219,7 +215,8 @@ public final class MessageCodec {
         writePosition(writer, report.voteId());
         writeReasons(writer.writeBoolean(report.durable()), report.reasons());
         FieldCodec.writeIntegers(writer, report.writeUnits());
-        writer.writeVarint(report.slotDelayMillis() << 1 | (report.hasHotItem() ? 1 : 0))
+        // Release 0.5.0 has a flag in the lowest bit.
+        writer.writeVarint(report.retryDelayMillis() << 1)
                 .writeVarint(report.epoch())
                 .writeLong(report.timestamp())
                 .writeVarint(report.recordCount());
@@ -250,6 +247,11 @@ public final class MessageCodec {
         return ordinal == Type.CALL.ordinal() || ordinal == Type.REPLY.ordinal() || ordinal == Type.RETRY.ordinal();
     }
 
+    /** Returns whether {@code type} is the ConditionalCommit of release 0.5.0, which can be ignored because Commit follows it. */
+    public static boolean isObsolete(int type) {
+        return type == FIRST_TYPE + Type.CONDITIONAL_COMMIT.ordinal();
+    }
+
     public static Message readMessage(int type, ByteReader reader) {
         if (type < FIRST_TYPE || type >= FIRST_TYPE + TYPES.length) {
             throw new DecodingException("type=" + type + " is not a transaction message");
@@ -278,13 +280,7 @@ public final class MessageCodec {
             case SPACE_REFUSAL -> new Message.SpaceRefusal(readPosition(reader), reader.readVarint());
             case RANGE_REFUSAL -> new Message.RangeRefusal(readPosition(reader), reader.readVarint());
             case SIZE_REPORT -> new Message.SizeReport(readPosition(reader), reader.readVarint(), reader.readVarint());
-            case CONDITIONAL_COMMIT ->
-                new Message.ConditionalCommit(
-                        readPosition(reader),
-                        readPosition(reader),
-                        reader.readVarint(),
-                        reader.readLong(),
-                        reader.readVarint());
+            case CONDITIONAL_COMMIT -> throw new DecodingException("type=" + type + " is obsolete");
             case RESOLVE ->
                 new Message.Resolve(
                         readPosition(reader),
@@ -342,7 +338,6 @@ public final class MessageCodec {
                 reasons,
                 writeUnits,
                 delayAndFlag >>> 1,
-                (delayAndFlag & 1) != 0,
                 reader.readVarint(),
                 reader.readLong(),
                 reader.readVarint());

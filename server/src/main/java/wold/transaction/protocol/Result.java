@@ -24,7 +24,7 @@ public sealed interface Result {
      * Nothing was applied, and nothing will be under this token.
      *
      * @param reasons one for each operation or key, in request order
-     * @param retryAfterMillis after a conflict, the delay until the caller's retry slot; -1 if there is none
+     * @param retryAfterMillis after a conflict, the delay until the caller's retry; -1 if there is none
      */
     record Cancelled(List<Reason> reasons, int retryAfterMillis) implements Result {
         /** For a transaction, such a result is no outcome of its token. */

@@ -116,7 +116,7 @@ final class KeyReader {
      */
     @SuppressWarnings("ReferenceEquality")
     private @Nullable List<byte @Nullable []> getValues(ShardRead read, List<byte[]> keys, Runnable onLoaded) {
-        if (read.hasExpired()) {
+        if (read.hasExpired() || read.awaitRecord(onLoaded)) {
             return null;
         }
         List<byte @Nullable []> values = new ArrayList<>(keys.size());

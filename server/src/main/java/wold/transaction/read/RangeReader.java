@@ -155,6 +155,10 @@ final class RangeReader {
             onScanEnd.run();
             return;
         }
+        if (read.awaitRecord(() -> evaluateRead(read, selection))) {
+            onScanEnd.run();
+            return;
+        }
         var tail = new RangeTail(items, leader, selection);
         List<RowWrite> writes = tail.unappliedWrites;
         List<PendingRow> pendingRows = new ArrayList<>();

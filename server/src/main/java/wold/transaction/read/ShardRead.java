@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import wold.load.Refusal;
 import wold.runtime.ByteBudget;
 import wold.transaction.participant.Mark;
+import wold.transaction.participant.PendingRecord;
+import wold.transaction.participant.RecordQueue;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.PayloadSizes;
 import wold.transaction.protocol.Request;
@@ -93,6 +95,15 @@ final class ShardRead {
                 refuseRead(refusal);
             }
         });
+    }
+
+    /** Returns whether the read must include the result of an unresolved record. If so, {@code retry} runs after that, or the read is refused. */
+    boolean awaitRecord(Runnable retry) {
+        PendingRecord pending = RecordQueue.findDisclosed(leader, selection);
+        if (pending != null) {
+            awaitCharged(0, pending::addListener, retry);
+        }
+        return pending != null;
     }
 
     /** Charges the read until {@code mark} is resolved. */

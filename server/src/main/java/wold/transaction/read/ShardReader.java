@@ -17,6 +17,7 @@ import wold.transaction.loop.MessageSender;
 import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.CollectedReads.CollectedRead;
 import wold.transaction.participant.Mark;
+import wold.transaction.participant.RecordQueue;
 import wold.transaction.participant.TailItems;
 import wold.transaction.participant.Vote;
 import wold.transaction.protocol.Caller;
@@ -246,8 +247,12 @@ public final class ShardReader {
                         versions.stream().map(ItemVersions::getMaxBytes).toList());
     }
 
-    /** Returns whether a write mark that the first pass did not return may belong to an attempt that has taken effect. */
+    /** Returns whether a record, or a write mark that the first pass did not return may belong to an attempt that has taken effect. */
     private boolean hasNewMark(ShardLeader leader, CollectedRead read) {
+        if (RecordQueue.findDisclosed(leader, read.selection) != null
+                || (read.excludedAttempt != null && RecordQueue.hasDisclosedRecord(leader, read.excludedAttempt))) {
+            return true;
+        }
         return switch (read.selection) {
             case Request.Keys keys ->
                 keys.keys().stream()

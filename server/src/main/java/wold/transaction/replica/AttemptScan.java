@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
+import wold.expression.WritePrograms;
 import wold.item.KeyLayout;
 import wold.time.TimestampClock;
 import wold.transaction.packing.EntryUnpacker;
@@ -18,8 +20,10 @@ import wold.transaction.protocol.Command;
 import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.OperationRecord;
 import wold.transaction.protocol.Position;
 import wold.transaction.replica.ShardState.StoredAttempt;
+import wold.transaction.replica.ShardState.StoredRecord;
 import wold.transaction.replica.ShardState.StoredVote;
 
 /**
@@ -38,6 +42,7 @@ public final class AttemptScan {
     private final long committedIndex;
     private final Map<Long, StoredAttempt> attemptsByIndex = new TreeMap<>();
     private final Map<Long, StoredVote> votesByIndex = new TreeMap<>();
+    private final Map<Long, StoredRecord> recordsByIndex = new TreeMap<>();
     private final List<AttemptRecords.Begin> begins = new ArrayList<>();
     private final List<AttemptRecords.Vote> votes = new ArrayList<>();
     private long resultBytes;
@@ -67,7 +72,8 @@ public final class AttemptScan {
             recordResolvedTime(state.computeResolvedTimestamp(), state.getTimestamps());
         }
         state.listAttempts().forEach(attempt -> attemptsByIndex.put(attempt.index(), attempt));
-        state.listVotes().forEach(vote -> votesByIndex.put(vote.index(), vote));
+        state.listVotes().forEach(vote -> votesByIndex.put(vote.entryIndex(), vote));
+        state.listRecords().forEach(record -> recordsByIndex.put(record.index(), record));
     }
 
     /** Follows {@link #addState}, for each command in log order. The first ones may be part of that state already. */
@@ -90,7 +96,16 @@ public final class AttemptScan {
                         .forEach(beginIndex -> selectBegin(attemptsByIndex.remove(beginIndex), true));
             case VOTE -> {
                 Resolution resolution = CommandCodec.isYesVote(command) ? Resolution.PENDING : Resolution.RELEASED;
-                votesByIndex.put(index, new StoredVote(term, index, CommandCodec.readVote(command), resolution));
+                votesByIndex.put(index, new StoredVote(term, index, index, CommandCodec.readVote(command), resolution));
+            }
+            case RECORD_OPERATIONS ->
+                recordsByIndex.put(index, new StoredRecord(term, index, OperationRecord.readFrom(command)));
+            case RESOLVE_RECORD -> {
+                Command.ResolveRecord resolve = CommandCodec.readResolveRecord(command);
+                recordsByIndex.remove(resolve.recordIndex());
+                if (resolve.result() instanceof Command.Vote vote) {
+                    votesByIndex.put(index, StoredVote.createFromRecord(resolve, index, vote));
+                }
             }
             case PACKED_VOTE -> addPackedVote(term, index, command);
             case PACKED_RESOLVE -> resolveVote(EntryUnpacker.readResolve(index, command));
@@ -114,7 +129,7 @@ public final class AttemptScan {
         Command.Vote vote = stored != null && stored.resolution() == Resolution.PENDING
                 ? stored.vote()
                 : CommandCodec.readVote(EntryUnpacker.unpackVote(index, body, this::findChanges, new ByteWriter(0)));
-        votesByIndex.put(index, new StoredVote(term, index, vote, Resolution.PENDING));
+        votesByIndex.put(index, new StoredVote(term, index, index, vote, Resolution.PENDING));
     }
 
     private @Nullable ByteReader findChanges(long voteIndex) {
@@ -129,9 +144,12 @@ public final class AttemptScan {
             var timestamps = new AppliedTimestamps();
             timestamps.applyClockEntry(clockEntry);
             recordResolvedTime(
-                    votesByIndex.values().stream()
-                            .filter(stored -> stored.resolution() == Resolution.PENDING)
-                            .mapToLong(stored -> stored.vote().timestamp() - 1)
+                    LongStream.concat(
+                                    votesByIndex.values().stream()
+                                            .filter(stored -> stored.resolution() == Resolution.PENDING)
+                                            .mapToLong(stored -> stored.vote().timestamp() - 1),
+                                    recordsByIndex.values().stream()
+                                            .mapToLong(stored -> stored.record().timestamp() - 1))
                             .reduce(clockEntry.timestamp(), Math::min),
                     timestamps);
             clockEntry = null;
@@ -151,6 +169,7 @@ public final class AttemptScan {
         applyClockEntry();
         attemptsByIndex.values().forEach(attempt -> selectBegin(attempt, false));
         votesByIndex.values().forEach(vote -> selectVote(vote, false));
+        recordsByIndex.values().forEach(this::selectRecord);
         return new AttemptRecords(begins, votes, resultBytes > MAX_RESULT_BYTES, resolvedTime);
     }
 
@@ -158,7 +177,8 @@ public final class AttemptScan {
         StoredVote stored = votesByIndex.get(resolve.voteIndex());
         if (stored != null && stored.resolution() == Resolution.PENDING) {
             votesByIndex.put(
-                    stored.index(), new StoredVote(stored.term(), stored.index(), stored.vote(), resolve.resolution()));
+                    stored.index(),
+                    new StoredVote(stored.term(), stored.index(), stored.index(), stored.vote(), resolve.resolution()));
         }
         if (resolve.drop()) {
             selectVote(votesByIndex.remove(resolve.voteIndex()), true);
@@ -219,6 +239,23 @@ public final class AttemptScan {
                 + items.stream().mapToLong(String::length).sum())) {
             var id = new Position(shard, stored.term(), stored.index());
             votes.add(new AttemptRecords.Vote(attempt, id, stored.resolution(), isDropped, items));
+        }
+    }
+
+    /** The record of an attempt is reported as a pending vote. */
+    private void selectRecord(StoredRecord stored) {
+        OperationRecord record = stored.record();
+        if (record.attempt() != null) {
+            List<ItemChange> changes = record.operations().stream()
+                    .map(operation -> new ItemChange(operation.key(), WritePrograms.isWrite(operation.program()), null))
+                    .toList();
+            var vote = new Command.Vote(
+                    record.attempt(),
+                    List.of(),
+                    record.timestamp(),
+                    0,
+                    ItemChange.encodeAll(changes, new ByteWriter(0)));
+            selectVote(new StoredVote(stored.term(), stored.index(), stored.index(), vote, Resolution.PENDING), false);
         }
     }
 

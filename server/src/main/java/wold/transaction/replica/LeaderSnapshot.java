@@ -89,6 +89,11 @@ public final class LeaderSnapshot {
         earlyKeys.add(key);
     }
 
+    /** Must precede a write of the item that has no before-image, and so outdates an early one. */
+    public void discardEarlyImage(byte[] key) {
+        earlyKeys.remove(key);
+    }
+
     public boolean hasEarlyImage(byte[] key) {
         return earlyKeys.contains(key);
     }

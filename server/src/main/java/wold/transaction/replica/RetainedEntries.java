@@ -2,6 +2,7 @@ package wold.transaction.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.runtime.CacheLines;
@@ -214,12 +215,12 @@ public final class RetainedEntries {
         return tag;
     }
 
-    /** Returns the lowest index from {@code minIndex} on that has {@code tag}, or {@code defaultIndex}. */
-    public long findFirstIndex(long minIndex, long tag, long defaultIndex) {
+    /** Returns the lowest index from {@code minIndex} on whose tag passes {@code filter}, or {@code defaultIndex}. */
+    public long findFirstIndex(long minIndex, LongPredicate filter, long defaultIndex) {
         for (int next = findPosition(minIndex); next < segments.size(); next++) {
             Segment segment = segments.get(next);
             for (long index = Math.max(minIndex, segment.firstIndex); segment.coversIndex(index); index++) {
-                if (segment.getTag(segment.getSlot(index)) == tag) {
+                if (filter.test(segment.getTag(segment.getSlot(index)))) {
                     return index;
                 }
             }

@@ -31,6 +31,7 @@ import wold.transaction.participant.CollectedReads;
 import wold.transaction.participant.Mark;
 import wold.transaction.participant.PredictionHolds;
 import wold.transaction.participant.RecentEntries;
+import wold.transaction.participant.RecordQueue;
 import wold.transaction.participant.Vote;
 import wold.transaction.protocol.AddedIndex;
 import wold.transaction.protocol.Caller;
@@ -79,6 +80,9 @@ public final class ShardLeader extends LeaderLog implements ShardCatalog {
 
     /** Null while no multi-shard read is between its passes here. */
     public @Nullable CollectedReads collectedReads;
+    /** Null while every record is resolved. */
+    public @Nullable RecordQueue records;
+
     /** Null while no backfill writes entries here. */
     public @Nullable RecentEntries recentEntries;
     /** Null unless a recent vote has found a prediction of index entries stale. */
@@ -282,7 +286,29 @@ public final class ShardLeader extends LeaderLog implements ShardCatalog {
         return position.term() == term && highestDroppedVoteIndex <= position.index();
     }
 
+    /** Returns whether an unresolved record writes or checks the item with {@code key}. */
+    public boolean hasRecord(byte[] key) {
+        return records != null && records.findLastRecord(key) != null;
+    }
+
+    /** Runs {@code action} once the present records are resolved, unless the term ends first. */
+    public void awaitRecords(Runnable action) {
+        if (records == null) {
+            action.run();
+        } else {
+            records.awaitRecords(() -> {
+                if (isServing()) {
+                    action.run();
+                }
+            });
+        }
+    }
+
+    /** Also holds for an unresolved record. */
     public boolean hasPendingVoteBefore(long logIndex) {
+        if (records != null && records.getFirstIndex() < logIndex) {
+            return true;
+        }
         for (int index = 0; index < marks.getElementCount(); index++) {
             if (marks.getElement(index) instanceof Vote vote && vote.isPending() && vote.index < logIndex) {
                 return true;
@@ -367,11 +393,21 @@ public final class ShardLeader extends LeaderLog implements ShardCatalog {
         return indexes.requiresOtherIndex(KeyLayout.getTableId(key), knownIndexes);
     }
 
-    public void dropIndexesBelow(int minIndexId) {
-        if (minIndexId > indexes.getMinIndexId()) {
-            appendCommand(new Command.DropIndexes(minIndexId), true);
+    public void dropIndexesBelow(int minIndexId, Runnable onAppended) {
+        if (minIndexId > state.getIndexes().getMinIndexId()) {
             indexes.dropIndexesBelow(minIndexId);
+            appendDrop(new Command.DropIndexes(minIndexId), onAppended);
+        } else {
+            onAppended.run();
         }
+    }
+
+    /** Applying {@code command} discards rows, which a later leader would need for each record whose result follows it in the log. */
+    private void appendDrop(Command command, Runnable onAppended) {
+        awaitRecords(() -> {
+            appendCommand(command, true);
+            onAppended.run();
+        });
     }
 
     @Override
@@ -384,19 +420,20 @@ public final class ShardLeader extends LeaderLog implements ShardCatalog {
         return indexId < indexes.getMinIndexId();
     }
 
-    public void dropTable(int tableId) {
+    public void dropTable(int tableId, Runnable onAppended) {
         indexes.dropIndex(tableId);
         tables.dropTable(tableId);
         highestDroppedTableId = tables.getHighestId();
+        appendDrop(new Command.DropTable(tableId), onAppended);
     }
 
-    public void retireIds(IdRuns ids) {
-        appendCommand(new Command.RetireIds(ids), true);
+    public void retireIds(IdRuns ids, Runnable onAppended) {
         tables.retireIds(ids);
         highestDroppedTableId = tables.getHighestId();
         indexes.dropIndexes(tables::isDropped);
         streams.removeStreams(tables::isDropped);
         hasOpenStream = streams.hasOpenStream();
+        appendDrop(new Command.RetireIds(ids), onAppended);
     }
 
     /** Also holds for a hidden table. */

@@ -28,6 +28,7 @@ import wold.transaction.protocol.Command.Resolution;
 import wold.transaction.protocol.CommandCodec;
 import wold.transaction.protocol.FieldCodec;
 import wold.transaction.protocol.ItemChange;
+import wold.transaction.protocol.OperationRecord;
 import wold.transaction.protocol.Position;
 import wold.transaction.protocol.SnapshotState;
 import wold.transaction.protocol.SplitBatch;
@@ -46,12 +47,31 @@ public final class ShardState {
     private static final long PENDING_VOTE = -3;
     private static final long INSTALLED_VOTE = -4;
     private static final long RELEASED_VOTE = -5;
+    private static final long PENDING_RECORD = -6;
+    private static final long RESOLVED_RECORD = -7;
 
     /** An attempt between its Begin and its End. It answers for its token even after the ledger's record expires. */
     public record StoredAttempt(long term, long index, Command.Begin begin, Command.@Nullable Decision decision) {}
 
-    /** A vote that has not been dropped. It has no changes once it is resolved. */
-    public record StoredVote(long term, long index, Command.Vote vote, Resolution resolution) {}
+    /**
+     * A vote that has not been dropped. It has no changes once it is resolved.
+     *
+     * @param entryIndex by which later entries refer to it. It differs from {@code index} for the vote of a record
+     */
+    public record StoredVote(long term, long index, long entryIndex, Command.Vote vote, Resolution resolution) {
+        /** Returns the {@code vote} that is the result of the entry {@code resolve} at {@code entryIndex}. */
+        static StoredVote createFromRecord(Command.ResolveRecord resolve, long entryIndex, Command.Vote vote) {
+            return new StoredVote(
+                    resolve.recordTerm(),
+                    resolve.recordIndex(),
+                    entryIndex,
+                    vote,
+                    vote.reasons().isEmpty() ? Resolution.INSTALLED : Resolution.RELEASED);
+        }
+    }
+
+    /** A record without a result. */
+    public record StoredRecord(long term, long index, OperationRecord record) {}
 
     private final int shard;
     private final ShardStore store;
@@ -142,11 +162,14 @@ public final class ShardState {
 
     /** Returns a timestamp at or below which this replica has applied every write that the shard will ever commit. */
     public long computeResolvedTimestamp() {
-        long voteIndex = entries.findFirstIndex(resolvedIndex + 1, PENDING_VOTE, 0);
+        long voteIndex = entries.findFirstIndex(resolvedIndex + 1, ShardState::isPending, 0);
         if (voteIndex == 0) {
             return timestamps.getLastTimestamp();
         }
-        // The timestamps of votes rise with their indexes.
+        // The timestamps of votes and records rise with their indexes.
+        if (entries.seekEntry(voteIndex) == PENDING_RECORD) {
+            return OperationRecord.readTimestamp(entries.openBody()) - 1;
+        }
         ByteReader vote = openPendingVote(voteIndex);
         CommandCodec.readVoteAttempt(vote);
         return Math.max(NO_TIMESTAMP, CommandCodec.readLeadingTimestamp(vote) - 1);
@@ -180,9 +203,29 @@ public final class ShardState {
 
     public List<StoredVote> listVotes() {
         return entries.listEntries().stream()
-                .filter(entry -> isVote(entry.tag()))
-                .map(entry -> new StoredVote(
-                        entry.term(), entry.index(), CommandCodec.readVote(entry.body()), getResolution(entry.tag())))
+                .filter(entry -> isVote(entry.tag()) && entry.tag() != PENDING_RECORD)
+                .map(ShardState::readVote)
+                .toList();
+    }
+
+    private static StoredVote readVote(RetainedEntries.Entry entry) {
+        if (entry.tag() != RESOLVED_RECORD) {
+            return new StoredVote(
+                    entry.term(),
+                    entry.index(),
+                    entry.index(),
+                    CommandCodec.readVote(entry.body()),
+                    getResolution(entry.tag()));
+        }
+        Command.ResolveRecord resolve = CommandCodec.readResolveRecord(entry.body());
+        return StoredVote.createFromRecord(resolve, entry.index(), (Command.Vote) resolve.result());
+    }
+
+    /** Returns the records without a result, in log order. */
+    public List<StoredRecord> listRecords() {
+        return entries.listEntries().stream()
+                .filter(entry -> entry.tag() == PENDING_RECORD)
+                .map(entry -> new StoredRecord(entry.term(), entry.index(), OperationRecord.readFrom(entry.body())))
                 .toList();
     }
 
@@ -201,13 +244,13 @@ public final class ShardState {
 
     /** Returns the watermark of {@link Watermarks#getDecidedIndex}, given that this state is as of {@code appliedIndex}. */
     public long advanceDecidedIndex(long appliedIndex) {
-        decidedIndex = entries.findFirstIndex(decidedIndex + 1, UNDECIDED_BEGIN, appliedIndex + 1) - 1;
+        decidedIndex = entries.findFirstIndex(decidedIndex + 1, tag -> tag == UNDECIDED_BEGIN, appliedIndex + 1) - 1;
         return decidedIndex;
     }
 
     /** Like {@link #advanceDecidedIndex}, for {@link Watermarks#getResolvedIndex}. */
     public long advanceResolvedIndex(long appliedIndex) {
-        resolvedIndex = entries.findFirstIndex(resolvedIndex + 1, PENDING_VOTE, appliedIndex + 1) - 1;
+        resolvedIndex = entries.findFirstIndex(resolvedIndex + 1, ShardState::isPending, appliedIndex + 1) - 1;
         return resolvedIndex;
     }
 
@@ -276,12 +319,12 @@ public final class ShardState {
             }
             case WRITE ->
                 installChanges(term, index, null, CommandCodec.readLeadingTimestamp(command), 1, false, command);
-            case RECORD_OUTCOME -> {
-                Command.RecordOutcome entry = CommandCodec.readRecordOutcome(command);
-                ledger.advanceClock(entry.clockMillis());
-                ledger.addRecord(entry.token(), entry.payload(), entry.outcome(), entry.origin());
-                installChanges(term, index, null, entry.timestamp(), 1, false, new ByteReader(entry.changes()));
+            case RECORD_OUTCOME -> applyOutcome(term, index, CommandCodec.readRecordOutcome(command), false);
+            case RECORD_OPERATIONS -> {
+                retainEntry(term, index, PENDING_RECORD, command, batchEndIndex);
+                timestamps.advanceTo(OperationRecord.readTimestamp(command));
             }
+            case RESOLVE_RECORD -> applyResolveRecord(term, index, command, batchEndIndex);
             case FENCE -> {
                 Command.Fence fence = CommandCodec.readFence(command);
                 fenceTermsByShard.put(fence.coordinatorShard(), fence.term());
@@ -491,8 +534,57 @@ public final class ShardState {
         timestamps.advanceTo(CommandCodec.readLeadingTimestamp(body));
     }
 
+    private void applyOutcome(long term, long index, Command.RecordOutcome entry, boolean isInherited) {
+        ledger.advanceClock(entry.clockMillis());
+        ledger.addRecord(entry.token(), entry.payload(), entry.outcome(), entry.origin());
+        installChanges(term, index, null, entry.timestamp(), 1, isInherited, new ByteReader(entry.changes()));
+    }
+
+    private void applyResolveRecord(long term, long index, ByteReader body, long batchEndIndex) {
+        int offset = body.getPosition();
+        int length = body.getRemaining();
+        Command.ResolveRecord resolve = CommandCodec.readResolveRecord(body);
+        long tag = entries.seekEntry(resolve.recordIndex());
+        if (tag != PENDING_RECORD) {
+            throw Invariants.createViolation(
+                    "the ResolveRecord at index=%d refers to recordIndex=%d with tag=%d",
+                    index, resolve.recordIndex(), tag);
+        }
+        dropVote(resolve.recordIndex());
+        boolean isInherited = resolve.recordTerm() < term;
+        if (resolve.result() instanceof Command.Vote vote) {
+            retainEntry(
+                    term,
+                    index,
+                    RESOLVED_RECORD,
+                    body.wrap(body.getArray(), offset, length - vote.changes().length),
+                    batchEndIndex);
+            voteListener.accept(vote.attempt());
+            installChanges(
+                    term,
+                    index,
+                    vote.attempt(),
+                    vote.timestamp(),
+                    resolve.recordCount(),
+                    isInherited,
+                    new ByteReader(vote.changes()));
+        } else if (resolve.result() instanceof Command.Write write) {
+            installChanges(
+                    term,
+                    index,
+                    null,
+                    write.timestamp(),
+                    resolve.recordCount(),
+                    isInherited,
+                    new ByteReader(write.changes()));
+        } else {
+            applyOutcome(term, index, (Command.RecordOutcome) resolve.result(), isInherited);
+        }
+    }
+
     private void applyResolve(long term, long index, Command.Resolve resolve) {
-        if (getResolution(entries.seekEntry(resolve.voteIndex())) == Resolution.PENDING) {
+        long tag = entries.seekEntry(resolve.voteIndex());
+        if (tag != RESOLVED_RECORD && getResolution(tag) == Resolution.PENDING) {
             boolean isInstalled = resolve.resolution() == Resolution.INSTALLED;
             boolean isInherited = entries.getTerm() < term;
             ByteReader changes = entries.openBody();
@@ -583,12 +675,17 @@ public final class ShardState {
         return tag == UNDECIDED_BEGIN || tag > 0;
     }
 
+    private static boolean isPending(long tag) {
+        return tag == PENDING_VOTE || tag == PENDING_RECORD;
+    }
+
+    /** Also holds for a record. */
     private static boolean isVote(long tag) {
         return tag <= PENDING_VOTE;
     }
 
     private static Resolution getResolution(long tag) {
-        if (!isVote(tag)) {
+        if (!isVote(tag) || tag < RELEASED_VOTE) {
             throw Invariants.createViolation("expected the tag of a vote, got tag=%d", tag);
         }
         return tag == PENDING_VOTE

@@ -82,19 +82,27 @@ public final class TailTokens {
             byte[] changes,
             RecordOrigin origin) {
         byte[] outcome = leader.encodeOutcome(new Outcome.Final(result), ownerHash);
-        long index = leader.appendCommand(
-                new Command.RecordOutcome(
-                        token,
-                        payload,
-                        leader.getClockMillis(),
-                        outcome,
-                        changes,
-                        origin,
-                        leader.timestamps.assignWriteTimestamp(changes)),
-                true);
-        var key = new ShardToken(leader.shard, token);
+        var entry = new Command.RecordOutcome(
+                token,
+                payload,
+                leader.getClockMillis(),
+                outcome,
+                changes,
+                origin,
+                leader.timestamps.assignWriteTimestamp(changes));
+        long index = leader.appendCommand(entry, true);
+        addUnappliedEntry(leader, index, entry);
+        return index;
+    }
+
+    /** Makes {@link #findEntry} return {@code entry}, which was appended at {@code index}. */
+    public void addUnappliedEntry(ShardLeader leader, long index, Command.RecordOutcome entry) {
+        var key = new ShardToken(leader.shard, entry.token());
         var unapplied = new UnappliedRecord(
-                leader, index, new LedgerEntry(payload, outcome, outcome.length, origin, Long.MAX_VALUE, -1));
+                leader,
+                index,
+                new LedgerEntry(
+                        entry.payload(), entry.outcome(), entry.outcome().length, entry.origin(), Long.MAX_VALUE, -1));
         unappliedByToken.put(key, unapplied);
         timers.repeatUntil(LeaderLog.CLEANUP_MILLIS, () -> {
             boolean finished = !leader.isServing() || leader.isApplied(index);
@@ -103,7 +111,6 @@ public final class TailTokens {
             }
             return finished;
         });
-        return index;
     }
 
     /**

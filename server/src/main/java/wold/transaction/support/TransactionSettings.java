@@ -16,6 +16,7 @@ import wold.time.RetentionPolicy;
  * @param markWaitMillis how long a resent token waits for its outcome, and a read for all its items to be unmarked
  * @param maxLedgerBytes the off-heap ledger memory above which new writes are refused
  * @param maxRequestBytes for the whole node, the size from which the {@link RequestMemory} budgets follow
+ * @param hotConflictCount the number of conflicts that make an item hot. Fewer happen by chance, and a hot item costs a second round trip
  */
 @RecordBuilder
 public record TransactionSettings(
@@ -27,10 +28,11 @@ public record TransactionSettings(
         int markWaitMillis,
 
         long maxLedgerBytes,
-        long maxRequestBytes) {
+        long maxRequestBytes,
+        int hotConflictCount) {
 
     public static final TransactionSettings DEFAULT = new TransactionSettings(
-            RetentionPolicy.REPLAY_PERIOD.toMillis(), 1_000, 2_000, 400, 700, 200, 1L << 30, 48L << 20);
+            RetentionPolicy.REPLAY_PERIOD.toMillis(), 1_000, 2_000, 400, 700, 200, 1L << 30, 48L << 20, 3);
 
     /** Returns the longest wait for admission. It ends before the gateway sends the request again. */
     public long getMaxQueueNanos() {

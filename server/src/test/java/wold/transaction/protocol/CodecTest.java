@@ -20,6 +20,7 @@ import wold.runtime.IdRuns;
 import wold.runtime.KeyRange;
 import wold.runtime.Outbox;
 import wold.runtime.Row;
+import wold.transaction.support.RequestMemory;
 
 class CodecTest {
     private static final byte[] KEY = {0, 0, 0, 2, 9, 9, 9, 9, 1};
@@ -129,10 +130,9 @@ class CodecTest {
             new Message.SpaceRefusal(ATTEMPT, 3),
             new Message.RangeRefusal(ATTEMPT, 3),
             new Message.SizeReport(ATTEMPT, 3, 9_000),
-            new Message.ConditionalCommit(ATTEMPT, VOTE, 3, 1L << 54, 54),
             new Message.Resolve(ATTEMPT, 6, null, true, 4, 1L << 55, 55),
             new Message.Query(ATTEMPT, 6),
-            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, List.of(1, 400), 44, true, 5, 1L << 56, 56),
+            new Message.VoteReport(ATTEMPT, VOTE, true, REASONS, List.of(1, 400), 44, 5, 1L << 56, 56),
             new Message.FinalizeAcknowledgement(ATTEMPT, 7),
             new Message.QueryAnswer(ATTEMPT, 7, 6, VOTE, REASONS, List.of(2), true, 300, 1L << 57, 57),
             new Message.OrphanQuery(ATTEMPT, VOTE),
@@ -212,6 +212,36 @@ class CodecTest {
                 new Command.Write(1L << 53, VALUE),
                 new Command.AdvanceTimestamp(1L << 53, 1L << 41),
                 new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY, CONTEXT.createOrigin(4), 1L << 53),
+                new Command.RecordOperations(new OperationRecord(
+                        new Position(3, 4, 5),
+                        null,
+                        List.of(new Operation(KEY, VALUE)),
+                        1L << 53,
+                        2,
+                        RequestMemory.MAX_TRANSACTION_BYTES,
+                        Integer.MAX_VALUE,
+                        true,
+                        List.of(),
+                        List.of())),
+                new Command.RecordOperations(new OperationRecord(
+                        null,
+                        new OperationRecord.LedgerKey(TOKEN, PAYLOAD, CONTEXT.createOrigin(4)),
+                        List.of(new Operation(KEY, VALUE, VALUE, 7)),
+                        1L << 53,
+                        0,
+                        900,
+                        -1,
+                        false,
+                        List.of(new Command.SetStream(9, 8, StreamView.OLD_IMAGE, true, 5)),
+                        List.of(11, 12))),
+                new Command.ResolveRecord(
+                        3, 9, 2, new Command.Vote(new Position(3, 4, 5), List.of(), 1L << 53, 1, VALUE)),
+                new Command.ResolveRecord(3, 9, 1, new Command.Write(1L << 53, VALUE)),
+                new Command.ResolveRecord(
+                        3,
+                        9,
+                        1,
+                        new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY, CONTEXT.createOrigin(4), 1L << 53)),
                 new Command.Fence(3, 4),
                 new Command.AdvanceClock(5),
                 new Command.SetClockOffset(1L << 36),
@@ -264,6 +294,8 @@ class CodecTest {
             case SET_INDEX -> new Command.SetIndex(AddedIndex.readFrom(reader));
             case DROP_INDEXES -> new Command.DropIndexes(reader.readVarint());
             case RETIRE_IDS -> new Command.RetireIds(IdRuns.readFrom(reader));
+            case RECORD_OPERATIONS -> new Command.RecordOperations(OperationRecord.readFrom(reader));
+            case RESOLVE_RECORD -> CommandCodec.readResolveRecord(reader);
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
             case PACKED_VOTE, PACKED_DECISION, PACKED_RESOLVE ->
                 throw new AssertionError("the codec has packed a command");

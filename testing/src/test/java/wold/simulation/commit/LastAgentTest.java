@@ -184,10 +184,14 @@ class LastAgentTest {
     @Test
     void rejectsTheSecondWriterAfterAChangeToExclusive() {
         scenario.simulation.setConflictMode(table, ConflictMode.EXCLUSIVE);
-        scenario.sendUntilFault(SITE_A, transaction, "coordinator.afterBeginAppended", _ -> {});
-        scenario.scheduler.runFor(10 * MILLISECOND);
+        scenario.startWrite(SITE_A, transaction, _ -> {});
+        scenario.scheduler.runFor(5 * MILLISECOND);
 
-        assertConflict(scenario.createTransaction(hotKey));
+        Write loser = scenario.createTransaction(hotKey);
+        scenario.startWrite(SITE_A, loser, _ -> {});
+
+        assertConflict(loser);
+        scenario.commitWrite(SITE_A, transaction);
         scenario.assertApplied(hotKey, transaction);
     }
 

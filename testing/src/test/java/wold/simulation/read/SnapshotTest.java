@@ -25,7 +25,6 @@ import wold.history.Condition;
 import wold.history.Mutation;
 import wold.item.Digest;
 import wold.metadata.distribution.MetadataClient;
-import wold.raft.RaftMessage;
 import wold.runtime.KeyRange;
 import wold.runtime.Row;
 import wold.simulation.ItemModel;
@@ -103,16 +102,11 @@ class SnapshotTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void excludesATransactionThatAConditionalCommitInstalls(boolean beginsBeforeCut) {
+    void excludesATransactionThatARecordInstalls(boolean beginsBeforeCut) {
         makeUncutKeyHot();
-        // The hot vote must be the last to become durable.
-        scenario.cluster.network.addFilter(
-                (_, _, type, address) -> type == RaftMessage.ACKNOWLEDGEMENT && address == UNCUT_SHARD
-                        ? 20 * MILLISECOND
-                        : SimulatedNetwork.MessageFilter.PASS);
         scheduleCut(beginsBeforeCut);
         scenario.sendUntilFault(
-                SITE_A, second, "coordinator.afterConditionalCommit", _ -> scenario.dropMessages(RESOLVE));
+                SITE_A, second, "participant.afterRecordEvaluated", _ -> scenario.dropMessages(RESOLVE));
         scenario.assertApplied(uncutKey, first, second);
         assertSnapshotHolds(first);
     }

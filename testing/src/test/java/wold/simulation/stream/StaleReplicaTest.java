@@ -89,9 +89,7 @@ class StaleReplicaTest {
                 .map(listed -> changes.createIterator(listed, type))
                 .toList();
         threeShards.cluster.network.addFilter(
-                (_, _, messageType, _) -> messageType == Scenario.RESOLVE || messageType == Scenario.CONDITIONAL_COMMIT
-                        ? 700 * MILLISECOND
-                        : MessageFilter.PASS);
+                (_, _, messageType, _) -> messageType == Scenario.RESOLVE ? 700 * MILLISECOND : MessageFilter.PASS);
         changes.api.sendSuccessfulRequest(
                 "TransactWriteItems",
                 "{'ClientRequestToken':'token','TransactItems':%s}"

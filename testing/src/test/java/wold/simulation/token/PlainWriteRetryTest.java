@@ -25,7 +25,7 @@ class PlainWriteRetryTest {
     private boolean checking = true;
 
     @ParameterizedTest
-    @CsvSource({"EXCLUSIVE, 10", "PIPELINED, 50"})
+    @CsvSource({"EXCLUSIVE, 50", "PIPELINED, 50"})
     void appliesRejectedWritesAtTheirRetryHints(ConflictMode mode, int checksPerSecond) {
         String key = mode == ConflictMode.PIPELINED
                 ? scenario.createKey(scenario.createPipelinedTable(), REMOTE_SHARD)
@@ -48,7 +48,7 @@ class PlainWriteRetryTest {
         checking = false;
 
         assertThat(rejectedCount).isGreaterThan(WRITE_COUNT / 4);
-        // Random delays need 1.9 retries for each rejected write of the exclusive item.
+
         assertThat((double) retryCount / rejectedCount).isLessThan(1.7);
         scenario.finishScenario();
     }
