@@ -219,12 +219,7 @@ class ExamplesClusterTest {
             Map<String, ?> item = Map.of("id", Map.of("S", "early" + index), "value", Map.of("S", "v".repeat(10_000)));
             admin.callCluster("PutItem", Map.of("TableName", "blocked", "Item", item));
         }
-        List<String> read = new ArrayList<>(createJavaCommand("wold.tools.Main"));
-        Collections.addAll(
-                read, "stream", "read", "--cluster=" + cluster.getClusterFilePath(), "--idle-seconds=8", "blocked");
-        Process process = new ProcessBuilder(read)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+        Process process = startStreamRead("blocked", 8);
         assertThat(process.getInputStream().read()).isEqualTo('{');
 
         assertThat(process.waitFor(10, TimeUnit.SECONDS)).isFalse();
@@ -239,27 +234,45 @@ class ExamplesClusterTest {
     }
 
     @Test
-    void excludesAPauseOfStreamReadFromItsIdleTime() throws Exception {
+    void printsATransactionThatCommitsWhileStreamReadIsPausedPastItsIdleTime() throws Exception {
         createStreamedTable("paused");
         admin.callCluster("PutItem", Map.of("TableName", "paused", "Item", Map.of("id", Map.of("S", "early"))));
-        List<String> read = new ArrayList<>(createJavaCommand("wold.tools.Main"));
-        Collections.addAll(
-                read, "stream", "read", "--cluster=" + cluster.getClusterFilePath(), "--idle-seconds=15", "paused");
-        Process process = new ProcessBuilder(read)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+        Process process = startStreamRead("paused", 8);
         assertThat(process.getInputStream().read()).isEqualTo('{');
 
-        runProgram(
-                List.of("sh", "-c", "sleep 0.3; kill -STOP $0; sleep 16; kill -CONT $0; sleep 1", "" + process.pid()));
+        runProgram(List.of("sh", "-c", "sleep 0.3; kill -STOP $0", "" + process.pid()));
         admin.callCluster("PutItem", Map.of("TableName", "paused", "Item", Map.of("id", Map.of("S", "late"))));
-        admin.callCluster(
-                "UpdateTable", Map.of("TableName", "paused", "StreamSpecification", Map.of("StreamEnabled", false)));
+        runProgram(List.of("sh", "-c", "sleep 8; kill -CONT $0", "" + process.pid()));
 
-        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)
-                        .lines()
-                        .count())
-                .isEqualTo(2);
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8).lines())
+                .hasSize(2);
+    }
+
+    @Test
+    void printsEveryTransactionThatWasConfirmedBeforeTheIdleTimeOfStreamReadEnds() throws Exception {
+        createStreamedTable("confirmed");
+        for (String id : List.of("first", "second")) {
+            admin.callCluster("PutItem", Map.of("TableName", "confirmed", "Item", Map.of("id", Map.of("S", id))));
+        }
+
+        Process process = startStreamRead("confirmed", 0);
+
+        assertThat(process.inputReader().lines()).hasSize(2);
+        assertThat(process.waitFor()).isZero();
+    }
+
+    private Process startStreamRead(String tableName, int idleSeconds) throws IOException {
+        List<String> read = new ArrayList<>(createJavaCommand("wold.tools.Main"));
+        Collections.addAll(
+                read,
+                "stream",
+                "read",
+                "--cluster=" + cluster.getClusterFilePath(),
+                "--idle-seconds=" + idleSeconds,
+                tableName);
+        return new ProcessBuilder(read)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -87,6 +88,9 @@ public final class TransactionReader implements AutoCloseable {
 
         /** Whether the last page had records and announced further ones, or the first has yet to arrive. */
         boolean hasBacklog = true;
+
+        /** The {@link System#nanoTime} before the last request that has found no further record. */
+        OptionalLong emptyReadNanos = OptionalLong.empty();
 
         boolean isPaused;
         boolean isEnded;
@@ -231,6 +235,15 @@ public final class TransactionReader implements AutoCloseable {
                 .filter(shard -> !shard.isEnded && isAwaited(shard))
                 .toList();
         return !awaitedShards.isEmpty() && awaitedShards.stream().allMatch(shard -> shard.hasBacklog);
+    }
+
+    /** Returns whether every transaction that was confirmed before {@code nanos}, a {@link System#nanoTime}, was delivered. */
+    public synchronized boolean hasDeliveredThrough(long nanos) {
+        return shards.stream()
+                .allMatch(shard -> shard.records.isEmpty()
+                        && shard.ranges.isEmpty()
+                        && (shard.isEnded
+                                || shard.emptyReadNanos.stream().anyMatch(readNanos -> readNanos - nanos >= 0)));
     }
 
     /** Returns whether one of the streams is disabled, and all transactions before that were delivered. */
@@ -509,6 +522,9 @@ public final class TransactionReader implements AutoCloseable {
             return;
         }
         shard.hasBacklog = page.hasMore() && !page.records().isEmpty();
+        if (page.records().isEmpty() && !page.hasMore()) {
+            shard.emptyReadNanos = OptionalLong.of(startNanos);
+        }
         shard.isEnded = page.nextIterator() == null;
         shard.isPaused = !shard.isEnded && mustPause(shard);
         if (!shard.isEnded && !shard.isPaused) {

@@ -83,7 +83,7 @@ public final class StreamCommand {
             @Option(
                             names = "--idle-seconds",
                             paramLabel = "N",
-                            description = "Exit after N seconds without a transaction.")
+                            description = "Exit once every shard has confirmed N seconds without a transaction.")
                     @Nullable
                     Integer idleSeconds,
             @Option(names = "--site", paramLabel = "SITE", description = "The site to prefer. Default: the first.")
@@ -104,10 +104,7 @@ public final class StreamCommand {
                             connection,
                             tables,
                             startsAtLatest ? TransactionReader.Start.LATEST : TransactionReader.Start.OLDEST)) {
-                printTransactions(
-                        reader,
-                        positionFile,
-                        idleSeconds == null ? Long.MAX_VALUE : TimeUnit.SECONDS.toNanos(idleSeconds));
+                printTransactions(reader, positionFile, idleSeconds);
             }
         } catch (IOException | SdkException | IllegalArgumentException e) {
             throw new CommandException("cannot read the streams of " + tables + ": " + e.getMessage(), e);
@@ -121,34 +118,31 @@ public final class StreamCommand {
                         .asString());
     }
 
-    private static void printTransactions(TransactionReader reader, @Nullable Path positionFile, long maxIdleNanos)
+    private static void printTransactions(
+            TransactionReader reader, @Nullable Path positionFile, @Nullable Integer idleSeconds)
             throws IOException, InterruptedException {
         var output = new TransactionOutput();
         savePosition(reader, output, positionFile);
-        long idleNanos = 0;
         long savedNanos = System.nanoTime();
-        while (!reader.isEnded() && idleNanos < maxIdleNanos) {
-            long pollNanos = System.nanoTime();
+        long idleStartNanos = savedNanos;
+        while (!reader.isEnded()
+                && (idleSeconds == null
+                        || !reader.hasDeliveredThrough(idleStartNanos + TimeUnit.SECONDS.toNanos(idleSeconds)))) {
             List<StreamTransaction> transactions = reader.pollTransactions(POLL_TIMEOUT);
-            // The time for which a slow consumer blocks the output is not idle.
-            idleNanos = transactions.isEmpty() && !reader.isReadingBacklog()
-                    ? addEmptyPoll(idleNanos, System.nanoTime() - pollNanos)
-                    : 0;
             for (StreamTransaction transaction : transactions) {
                 output.writeTransaction(transaction);
             }
             output.flushLines();
+            // The time for which a slow consumer blocks the output is not idle.
+            if (!transactions.isEmpty()) {
+                idleStartNanos = System.nanoTime();
+            }
             if (System.nanoTime() - savedNanos >= TimeUnit.SECONDS.toNanos(1)) {
                 savePosition(reader, output, positionFile);
                 savedNanos = System.nanoTime();
             }
         }
         savePosition(reader, output, positionFile);
-    }
-
-    /** A poll that has far exceeded its timeout shows a pause of this process, during which transactions may have committed. */
-    static long addEmptyPoll(long idleNanos, long pollDurationNanos) {
-        return pollDurationNanos > 2 * POLL_TIMEOUT.toNanos() ? 0 : idleNanos + pollDurationNanos;
     }
 
     private static void savePosition(TransactionReader reader, TransactionOutput output, @Nullable Path positionFile)
