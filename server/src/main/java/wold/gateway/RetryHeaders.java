@@ -1,7 +1,9 @@
 package wold.gateway;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wold.gateway.header.HeaderName;
@@ -12,6 +14,12 @@ final class RetryHeaders {
     private static final String ATTEMPT_PREFIX = "attempt=";
     private static final String MAX_PREFIX = "max=";
     private static final int MAX_ATTEMPT_NUMBER = 1_000;
+
+    /** These SDKs draw each invocation id from the system's random source, so no two calls share one, even after a fork. */
+    private static final List<String> UNIQUE_ID_USER_AGENTS =
+            List.of("aws-sdk-dotnet", "Botocore/", "aws-sdk-js/3", "aws-sdk-go-v2/");
+
+    private static final HeaderName USER_AGENT = HeaderName.resolveName(HttpHeaderNames.USER_AGENT);
 
     private RetryHeaders() {}
 
@@ -35,17 +43,22 @@ final class RetryHeaders {
     }
 
     /**
-     * Returns 31 bits of a first attempt's verified signature, and 0 for other requests. An HTTP library or a proxy repeats the
-     * signature, whereas a call at another second or to another host name has its own.
+     * Returns 31 bits of the verified signature of a first attempt whose id another call may share. Returns 0 for other requests, which
+     * get the outcome of any request with their id.
      */
     static int getFirstAttemptNonce(Exchange exchange) {
-        if (getAttemptNumber(exchange) != 1) {
+        if (getAttemptNumber(exchange) != 1 || hasUniqueId(exchange)) {
             return 0;
         }
         AsciiString authorization = Objects.requireNonNull(exchange.getHeader(HeaderName.AUTHORIZATION));
         return HexFormat.fromHexDigits(
                         authorization, authorization.length() - 2 * Integer.BYTES, authorization.length())
                 | 1;
+    }
+
+    private static boolean hasUniqueId(Exchange exchange) {
+        AsciiString userAgent = exchange.getHeader(USER_AGENT);
+        return userAgent != null && UNIQUE_ID_USER_AGENTS.stream().anyMatch(userAgent::contains);
     }
 
     /** Returns 1 for a first attempt, and at most 0 if the request has no number. */

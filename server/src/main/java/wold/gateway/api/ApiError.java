@@ -33,6 +33,8 @@ public enum ApiError {
     TRANSACTION_IN_PROGRESS(400, Namespace.DYNAMODB + "TransactionInProgressException", "Message"),
     PARAMETER_MISMATCH(400, Namespace.DYNAMODB + "IdempotentParameterMismatchException", "Message"),
     DUPLICATE_REQUEST(400, Namespace.DYNAMODB + "DuplicateRequestException", "message"),
+    /** A status 4xx would say that the call has not applied. SDKs retry 500 to 504, and a retry would confirm a colliding call. */
+    APPLIED_DUPLICATE_REQUEST(508, Namespace.DYNAMODB + "DuplicateRequestException", "message"),
     UNIQUE_INDEX_VIOLATION(400, Namespace.DYNAMODB + "UniqueIndexViolationException", "message"),
     LIMIT_EXCEEDED(400, Namespace.DYNAMODB + "LimitExceededException", "message"),
     EXPIRED_ITERATOR(400, Namespace.DYNAMODB + "ExpiredIteratorException", "message"),

@@ -3,7 +3,11 @@ package wold.gateway.api;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wold.gateway.http.Response;
+import wold.gateway.json.MalformedJsonException;
+import wold.item.ValidationException;
 import wold.ledger.DateFloor;
 import wold.load.Refusal;
 import wold.metadata.MapStatus;
@@ -13,6 +17,8 @@ import wold.transaction.support.RequestMemory;
 
 /** The error responses that several operations share. Each says whether the request may have had an effect. */
 public final class Failures {
+    private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+
     public static final String NOT_STARTED = "This request was not started: ";
 
     public static final Response CATALOG_UNREADABLE = ApiError.UNAVAILABLE.toResponse(
@@ -112,13 +118,27 @@ public final class Failures {
         };
     }
 
+    /** Decoding and encoding change no shared state, so even an unexpected exception there fails only its call. */
+    public static Response describeException(String operationName, RuntimeException exception) {
+        if (exception instanceof ValidationException invalid) {
+            return ApiError.VALIDATION.toResponse(invalid.getMessage());
+        }
+        if (exception instanceof MalformedJsonException malformed) {
+            return ApiError.SERIALIZATION.toResponse(String.valueOf(malformed.getMessage()));
+        }
+        LOG.error("operation={} failed", operationName, exception);
+        return ApiError.INTERNAL.toResponse("The node failed while processing the request; its log has the cause");
+    }
+
     private static Response describeDuplicate(Result.Duplicate duplicate) {
-        String outcome = duplicate.hasApplied() ? "has applied" : "was rejected";
         String cause = duplicate.isExpired()
-                ? "It had the same client token or invocation id, and is over ten minutes old"
-                : "Both are first attempts with one invocation id, as from forked processes or an HTTP library that repeats requests";
-        return ApiError.DUPLICATE_REQUEST.toResponse(
-                "This request had no effect: an identical request " + outcome + ". " + cause,
+                ? "It had the same client token or invocation id, and is over ten minutes old. This request had no effect"
+                : "Both are first attempts with one invocation id. That is this call's outcome, unless a forked process has drawn the same id";
+        ApiError error = duplicate.hasApplied() && !duplicate.isExpired()
+                ? ApiError.APPLIED_DUPLICATE_REQUEST
+                : ApiError.DUPLICATE_REQUEST;
+        return error.toResponse(
+                "An identical request " + (duplicate.hasApplied() ? "has applied. " : "was rejected. ") + cause,
                 Response.NO_RETRY_HINT,
                 json -> json.writeStringProperty("Outcome", duplicate.hasApplied() ? "COMMITTED" : "CANCELLED"));
     }

@@ -44,6 +44,7 @@ class ReplayClusterTest {
 
     private static LocalCluster cluster;
     private long signingMillis = System.currentTimeMillis();
+    private int lastStatus;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
@@ -130,6 +131,29 @@ class ReplayClusterTest {
                 .isEqualTo(2);
     }
 
+    /** The SDK for .NET resends after a connection reset without counting an attempt. */
+    @ParameterizedTest
+    @CsvSource({
+        "dotnet, aws-sdk-dotnet-coreclr/4.0.10.0 ua/2.1 os/linux lang/.NET_Core#8.0.22",
+        "python, Boto3/1.26.27 Python/3.11.2 Linux/6.1 Botocore/1.29.27",
+        "javascript, aws-sdk-js/3.1205.0 ua/2.1 os/linux lang/js",
+        "go, aws-sdk-go-v2/1.41.0 ua/2.1 os/linux lang/go#1.25"
+    })
+    void replaysTheOutcomeToARepeatedFirstAttemptWithAUniqueId(String id, String userAgent) {
+        String[] headers = {"amz-sdk-invocation-id", id, "amz-sdk-request", "attempt=1; max=11", "user-agent", userAgent
+        };
+        String batch = "{'RequestItems':{'counters':[{'PutRequest':{'Item':{'id':{'S':'%s_batch'}}}}]}}".formatted(id);
+        for (int sendCount = 0; sendCount < 3; sendCount++, signingMillis += sendCount / 2 * 1_000L) {
+            assertThat(sendRequest("UpdateItem", ADD.formatted(id, 1), headers).toString())
+                    .isEqualTo("{\"Attributes\":{\"n\":{\"N\":\"1\"}}}");
+            assertThat(sendRequest("BatchWriteItem", batch, headers).toString()).isEqualTo("{\"UnprocessedItems\":{}}");
+        }
+        assertThat(sendRequest("UpdateItem", ADD.formatted(id, 1))
+                        .at("/Attributes/n/N")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restoresWhetherATableRequiresIdempotency(boolean isRequired, @TempDir Path backupDirectory) {
@@ -190,13 +214,15 @@ class ReplayClusterTest {
                 .isEmpty();
         sendRequest("UpdateItem", ADD.formatted("batch", 1));
         assertThat(sendRequest("BatchWriteItem", batch, headers).toString()).contains("#DuplicateRequestException");
+        assertThat(lastStatus).isEqualTo(508);
         assertThat(sendRequest("UpdateItem", ADD.formatted("batch", 1))
                         .at("/Attributes/n/N")
                         .asInt())
                 .isEqualTo(2);
     }
 
-    private static void assertDuplicate(JsonNode response, String expectedOutcome) {
+    private void assertDuplicate(JsonNode response, String expectedOutcome) {
+        assertThat(lastStatus).isEqualTo(expectedOutcome.equals("COMMITTED") ? 508 : 400);
         assertThat(response.toString()).contains("#DuplicateRequestException");
         assertThat(response.get("Outcome").asString()).isEqualTo(expectedOutcome);
     }
@@ -409,9 +435,9 @@ class ReplayClusterTest {
         if (headers.length > 0) {
             request.headers(headers);
         }
-        return JsonMapper.shared()
-                .readTree(HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-                        .join()
-                        .body());
+        HttpResponse<String> response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
+        lastStatus = response.statusCode();
+        return JsonMapper.shared().readTree(response.body());
     }
 }

@@ -44,7 +44,7 @@ public final class BatchWriteRequest implements Runnable {
     private static final Response PARTLY_REFUSED = ApiError.INTERNAL.toResponse(
             "Some writes of this batch were refused, and others may have applied. Send it again with the same invocation id");
 
-    private static final Response DUPLICATE = ApiError.DUPLICATE_REQUEST.toResponse(
+    private static final Response DUPLICATE = ApiError.APPLIED_DUPLICATE_REQUEST.toResponse(
             "An identical request with this invocation id has executed writes of this batch. Each write has applied at most once; read the items");
 
     private final Call call;
