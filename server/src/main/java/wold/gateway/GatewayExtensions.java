@@ -15,8 +15,8 @@ import wold.metadata.Requester;
  *
  * @param pages by path, such as {@code /health}; served for GET without a signature, also under overload
  * @param adminOperations by operation name; they need the right {@code manage-cluster}
- * @param recoveryOperations like {@code adminOperations}, but their key is not checked against the current cluster map
- * @param readOperations status reports, which the audit log omits; they must show no item that the key cannot read
+ * @param recoveryOperations like {@code adminOperations}, but they must confirm their key themselves
+ * @param readOperations status reports, which the audit log omits; they must confirm their key, and show no item that it cannot read
  * @param snapshotOperations they need the right {@code backup}, and must check the key's tables
  */
 public record GatewayExtensions(

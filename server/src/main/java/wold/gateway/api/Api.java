@@ -64,7 +64,7 @@ public final class Api {
                 call -> runHandler(call, createHandler.apply(call.getRequester())));
     }
 
-    /** Like {@link #addAdminOperation}, but the cached keys suffice. The handler must demand a further proof before it reads or discards data. */
+    /** Like {@link #addAdminOperation}, but it can work without a majority, so its handler must confirm the key. */
     public void addRecoveryOperation(
             String name, Function<Requester, BiConsumer<byte[], Consumer<Response>>> createHandler) {
         addExtension(
@@ -74,7 +74,7 @@ public final class Api {
                 call -> runHandler(call, createHandler.apply(call.getRequester())));
     }
 
-    /** Adds a status report. The cached keys suffice, so that it works without a majority. */
+    /** Adds a status report. It can work without a majority, so its handler must confirm the key. */
     public void addStatusOperation(
             String name, Function<AccessKey, BiConsumer<byte[], Consumer<Response>>> createHandler) {
         addExtension(

@@ -47,7 +47,7 @@ record ApiOperation(String name, Access access, Rights sufficientRights, Functio
         SHARDS,
         /** {@link Call} reads the current map before anything else. */
         CURRENT_MAP,
-        /** Nothing. Such an operation reads no item and changes nothing, or needs a further proof. */
+        /** The operation itself reads the current map, or demands the signature of the recovery authority. */
         NONE
     }
 

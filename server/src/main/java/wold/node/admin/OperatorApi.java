@@ -90,13 +90,16 @@ public final class OperatorApi {
         var recoveryOperations = new HashMap<String, Function<Requester, GatewayExtensions.AdminOperation>>();
         recoveryOperations.put("FoundShards", _ -> new BootstrapShardsOperation(node));
         recoveryOperations.put("ListCachedKeyIds", _ -> new ListCachedKeyIdsOperation(node));
+        recoveryOperations.put("ScanAttempts", requester -> new ScanAttemptsOperation(node, requester.accessKey()));
+        var fence = new KeyFence(
+                loop.getCatalog(), recoveryAuthority, loop.getContext().executor(), executor);
+        readOperations.replaceAll((name, factory) -> key -> fence.guardOperation(name, key, factory.apply(key)));
+        recoveryOperations.replaceAll((name, factory) ->
+                requester -> fence.guardOperation(name, requester.accessKey(), factory.apply(requester)));
+        // It always needs a signature, which also covers its orders.
         recoveryOperations.put(
                 "ResetShards",
                 requester -> new ResetShardsOperation(node, requester.accessKey(), recoveryAuthority, executor));
-        recoveryOperations.put(
-                "ScanAttempts",
-                requester -> new ScanAttemptsOperation(
-                        node, loop.getCatalog(), requester.accessKey(), recoveryAuthority, executor));
         var changeOperations = new HashMap<String, Function<Requester, GatewayExtensions.AdminOperation>>();
         changeOperations.put(
                 "FenceShards",

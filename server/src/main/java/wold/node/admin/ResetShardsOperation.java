@@ -32,7 +32,7 @@ import wold.raft.recovery.ResetResult;
 public final class ResetShardsOperation implements GatewayExtensions.AdminOperation {
     private static final Logger LOG = LoggerFactory.getLogger(ResetShardsOperation.class);
 
-    static final Response UNSIGNED = ApiError.ACCESS_DENIED.toResponse(
+    private static final Response UNSIGNED = ApiError.ACCESS_DENIED.toResponse(
             "A recovery needs the Signature of a certificate authority that this node trusts."
                     + " Run `wold cluster recover` in the directory with ca-key.pem. Without that key, copy the command's "
                     + NodeConfig.RECOVERY_AUTHORITY_DIRECTORY

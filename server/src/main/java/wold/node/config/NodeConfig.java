@@ -34,7 +34,7 @@ public record NodeConfig(
         boolean warmUp,
         @Nullable TlsFiles tls,
         List<Path> recoveryCaFiles) {
-    /** The directory, beside {@code cluster.toml}, of an optional authority that signs nothing but recoveries. */
+    /** The directory, beside {@code cluster.toml}, of an optional authority that signs nothing but recoveries and requests for status reports. */
     public static final String RECOVERY_AUTHORITY_DIRECTORY = "recovery-authority";
 
     private static final List<String> KEYS = Stream.concat(

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 import wold.gateway.api.Api;
 import wold.gateway.api.ArnScope;
@@ -30,30 +29,12 @@ import wold.simulation.SimulatedApi;
 import wold.simulation.SimulatedLoop;
 import wold.simulation.SimulatedProcess;
 
-/** Sends every operation that a node has, so a new one must either be fenced or be listed here. */
+/** Sends every operation that a node has, so a new one must be fenced. */
 class OperationFenceTest {
     private static final String KEY_ID = "WOLD0000000000000001";
 
-    /** They read no item and change nothing. */
-    private static final Set<String> REPORTS = Set.of(
-            "DescribeCluster",
-            "DescribeEncryption",
-            "DescribeNode",
-            "DescribeReplicas",
-            "DescribeTraces",
-            "DescribeTraffic",
-            "ListCachedKeyIds",
-            "DescribeTable",
-            "DescribeTimeToLive",
-            "DescribeContinuousBackups",
-            "DescribeStream",
-            "ListTables",
-            "ListDeletedTables",
-            "ListStreams",
-            "ListTagsOfResource");
-
-    /** FoundShards has no effect once a node has a map, and RecoveryAuthorizationTest covers the signature of ResetShards. */
-    private static final Set<String> RECOVERY_STEPS = Set.of("FoundShards", "ResetShards");
+    /** It needs the recovery authority's signature instead, which RecoveryAuthorizationTest covers. */
+    private static final String UNFENCED_OPERATION = "ResetShards";
 
     /** A key that is limited to some tables may send them. */
     private static final Set<String> WITHOUT_TABLE = Set.of(
@@ -172,26 +153,15 @@ class OperationFenceTest {
         enterState(state);
         admin.sendSuccessfulRequest("DeleteAccessKey", "{'AccessKeyId':'" + KEY_ID + "'}");
         List<String> operations = api.listOperationNames().stream()
-                .filter(operation -> !REPORTS.contains(operation) && !RECOVERY_STEPS.contains(operation))
+                .filter(operation -> !operation.equals(UNFENCED_OPERATION))
                 .toList();
+        addTableRequests();
 
         assertThat(operations).containsAll(bodyByOperation.keySet()).contains("RotateDataKey", "ResetDateFloor");
         assertThat(sendRequests(key, operations))
                 .allSatisfy((operation, errorType) -> assertThat(errorType)
                         .as(operation)
                         .isIn("UnrecognizedClientException", "ServiceUnavailable", "InternalServerError"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "X2: status reports must work without a majority, so they use the cached keys",
-            withExceptions = AssertionError.class)
-    void refusesAStatusReportToARevokedKeyAtAnIsolatedNode() {
-        AccessKey key = createKey("'Rights':['all']");
-        enterState(NodeState.ISOLATED);
-        admin.sendSuccessfulRequest("DeleteAccessKey", "{'AccessKeyId':'" + KEY_ID + "'}");
-
-        assertThat(sendRequests(key, List.of("DescribeCluster"))).doesNotContainValue("");
     }
 
     @ParameterizedTest

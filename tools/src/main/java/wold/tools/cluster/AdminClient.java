@@ -17,11 +17,13 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Gatherers;
@@ -35,6 +37,7 @@ import wold.client.NodeFailures;
 import wold.client.stream.StreamConnection;
 import wold.gateway.signature.RequestSigner;
 import wold.gateway.signature.SignatureHeaders;
+import wold.node.admin.KeyFence;
 import wold.node.admin.OperatorApi;
 import wold.node.monitoring.ClusterReport;
 
@@ -44,6 +47,18 @@ public final class AdminClient implements AutoCloseable {
     public static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(8);
     private static final int MAX_TRIED_NODES = 12;
     private static final int MAX_CONCURRENT_CALLS = 64;
+
+    /** A node without a majority answers them only with the signature of the cluster's authority. */
+    private static final Set<String> SIGNED_OPERATIONS = Set.of(
+            "DescribeCluster",
+            "DescribeEncryption",
+            "DescribeNode",
+            "DescribeReplicas",
+            "DescribeTraces",
+            "DescribeTraffic",
+            "FoundShards",
+            "ListCachedKeyIds",
+            "ScanAttempts");
 
     /** A node's answer. */
     public record Response(int statusCode, byte[] body) {
@@ -94,6 +109,7 @@ public final class AdminClient implements AutoCloseable {
 
     private final ClusterFile file;
     private final HttpClient http;
+    private final Map<String, Optional<byte[]>> signatureByOperation = new ConcurrentHashMap<>();
     /** The index in {@link #selectNodes} at which a call starts, so that a silent node delays only one call. */
     private volatile int firstNodeIndex;
 
@@ -212,8 +228,10 @@ public final class AdminClient implements AutoCloseable {
             Map<String, String> headers,
             Duration timeout)
             throws IOException {
+        Map<String, Object> members = new LinkedHashMap<>(request);
+        findSignature(operation).ifPresent(signature -> members.put("Signature", signature));
         Response response =
-                sendRequest(node, operation, OperatorApi.MAPPER.writeValueAsBytes(request), headers, timeout);
+                sendRequest(node, operation, OperatorApi.MAPPER.writeValueAsBytes(members), headers, timeout);
         if (response.isRetryable()) {
             throw new IOException(response.describeError());
         }
@@ -223,6 +241,16 @@ public final class AdminClient implements AutoCloseable {
         }
         response.requireSuccess();
         return json;
+    }
+
+    private Optional<byte[]> findSignature(String operation) {
+        Path directory = file.directory();
+        return directory == null || !SIGNED_OPERATIONS.contains(operation)
+                ? Optional.empty()
+                : signatureByOperation.computeIfAbsent(
+                        operation,
+                        _ -> CertificateAuthority.signIfPossible(
+                                directory, KeyFence.encodeSignedContent(operation, file.accessKeyId())));
     }
 
     /** Sends one request to one node. Throws {@link IOException} if no byte of the body arrives for {@code timeout}. */

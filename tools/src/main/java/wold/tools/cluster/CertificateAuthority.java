@@ -1,5 +1,6 @@
 package wold.tools.cluster;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringReader;
@@ -16,6 +17,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Optional;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -119,15 +121,39 @@ final class CertificateAuthority {
                 KeyPurposeId.id_kp_serverAuth);
     }
 
-    /** Signs with the cluster's authority. Without its key, signs with one for recoveries, which the first call creates. */
-    static synchronized byte[] signRecovery(Path clusterDirectory, byte[] content) {
-        Path directory = clusterDirectory;
-        if (Files.notExists(directory.resolve(CA_KEY_FILE))) {
-            directory = clusterDirectory.resolve(NodeConfig.RECOVERY_AUTHORITY_DIRECTORY);
-            if (Files.notExists(directory.resolve(CA_FILE))) {
-                createAuthority(directory, "recovery");
-            }
+    /** Returns the directory of the cluster's authority. Without its key, returns that of one for recoveries, which the first call creates. */
+    @CanIgnoreReturnValue
+    static synchronized Path prepareRecoveryAuthority(Path clusterDirectory) {
+        Path directory = getRecoveryDirectory(clusterDirectory);
+        if (!directory.equals(clusterDirectory) && Files.notExists(directory.resolve(CA_FILE))) {
+            createAuthority(directory, "recovery");
         }
+        return directory;
+    }
+
+    static byte[] signRecovery(Path clusterDirectory, byte[] content) {
+        return signContent(prepareRecoveryAuthority(clusterDirectory), content);
+    }
+
+    /** Like {@link #signRecovery}, but returns nothing if there is no usable key, as on a monitoring host. */
+    static Optional<byte[]> signIfPossible(Path clusterDirectory, byte[] content) {
+        Path directory = getRecoveryDirectory(clusterDirectory);
+        try {
+            return Optional.of(directory)
+                    .filter(_ -> Files.isReadable(directory.resolve(CA_KEY_FILE)))
+                    .map(_ -> signContent(directory, content));
+        } catch (CommandException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static Path getRecoveryDirectory(Path clusterDirectory) {
+        return Files.notExists(clusterDirectory.resolve(CA_KEY_FILE))
+                ? clusterDirectory.resolve(NodeConfig.RECOVERY_AUTHORITY_DIRECTORY)
+                : clusterDirectory;
+    }
+
+    private static byte[] signContent(Path directory, byte[] content) {
         try {
             return RecoveryAuthority.signContent(readAuthorityKey(directory), content);
         } catch (GeneralSecurityException | IOException exception) {

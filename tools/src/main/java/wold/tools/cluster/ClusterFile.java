@@ -1,5 +1,6 @@
 package wold.tools.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param caFile the authority of the nodes' certificates, or null without TLS; {@link #read} makes it absolute
  * @param profile the injected delays of a local cluster, or null on real machines
  * @param removedNodes the names of former nodes, so that no name or id is used twice
+ * @param directory from which {@link #read} has read the file, and which may have the key of the cluster's authority
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record ClusterFile(
@@ -28,7 +30,8 @@ public record ClusterFile(
         @Nullable String caFile,
         @Nullable String profile,
         List<Node> nodes,
-        List<String> removedNodes) {
+        List<String> removedNodes,
+        @JsonIgnore @Nullable Path directory) {
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
@@ -85,6 +88,17 @@ public record ClusterFile(
         removedNodes = removedNodes == null ? List.of() : removedNodes;
     }
 
+    public ClusterFile(
+            String accessKeyId,
+            String secretAccessKey,
+            String region,
+            @Nullable String caFile,
+            @Nullable String profile,
+            List<Node> nodes,
+            List<String> removedNodes) {
+        this(accessKeyId, secretAccessKey, region, caFile, profile, nodes, removedNodes, null);
+    }
+
     public static ClusterFile read(Path file) {
         ClusterFile stored = readVerbatim(file);
         String caFile = stored.caFile == null
@@ -97,7 +111,8 @@ public record ClusterFile(
                 caFile,
                 stored.profile,
                 stored.nodes,
-                stored.removedNodes);
+                stored.removedNodes,
+                file.toAbsolutePath().getParent());
     }
 
     static ClusterFile readVerbatim(Path file) {
@@ -163,7 +178,8 @@ public record ClusterFile(
     }
 
     ClusterFile withNodes(List<Node> newNodes) {
-        return new ClusterFile(accessKeyId, secretAccessKey, region, caFile, profile, newNodes, removedNodes);
+        return new ClusterFile(
+                accessKeyId, secretAccessKey, region, caFile, profile, newNodes, removedNodes, directory);
     }
 
     ClusterFile withNode(Node added) {
@@ -179,7 +195,8 @@ public record ClusterFile(
                 caFile,
                 profile,
                 updatedNodes.stream().filter(node -> !node.name().equals(name)).toList(),
-                Stream.concat(removedNodes.stream(), Stream.of(name)).distinct().toList());
+                Stream.concat(removedNodes.stream(), Stream.of(name)).distinct().toList(),
+                directory);
     }
 
     @Override

@@ -19,9 +19,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import wold.item.ShardSplit;
+import wold.node.admin.KeyFence;
 import wold.node.admin.OperatorApi;
 import wold.node.admin.ResetShardsOperation;
-import wold.node.admin.ScanAttemptsOperation;
 import wold.node.monitoring.NodeReport;
 import wold.node.recovery.ReplicaInventory;
 import wold.node.recovery.ResetPlan;
@@ -77,6 +77,9 @@ public final class DisasterRecovery {
 
     private static int planAndExecute(ClusterDirectory directory, Options options, Sleeper sleeper)
             throws InterruptedException {
+        var _ = directory.readClusterFile();
+        // It creates a missing authority, and reports an unusable key before any node is asked.
+        var _ = CertificateAuthority.signRecovery(directory.getPath(), new byte[0]);
         Optional<ResetPlan> previousPlan = Optional.empty();
         while (true) {
             try (AdminClient client = new AdminClient(directory.readClusterFile())) {
@@ -207,10 +210,6 @@ public final class DisasterRecovery {
 
     /** Writes the transactions that {@code plan} may leave partly applied to a file, and returns a message for the operator. */
     public String reportPartialTransactions(ResetPlan plan) {
-        byte[] signature = CertificateAuthority.signRecovery(
-                directory.getPath(),
-                ScanAttemptsOperation.encodeSignedContent(
-                        client.getClusterFile().accessKeyId()));
         TransactionAudit.Report report = new TransactionAudit(
                         plan,
                         fetchInventories(),
@@ -224,9 +223,7 @@ public final class DisasterRecovery {
                                         "LostEntries",
                                         query.lostEntries(),
                                         "Attempts",
-                                        query.attempts(),
-                                        "Signature",
-                                        signature),
+                                        query.attempts()),
                                 AttemptRecords[].class)))
                 .createReport();
         String message = "The surviving logs show no partly applied transaction.";
@@ -490,7 +487,11 @@ public final class DisasterRecovery {
     private <T> Optional<T> callNode(ClusterFile.Node node, String operation, Map<String, ?> request, Class<T> type) {
         try {
             return Optional.of(client.sendOperation(node, operation, request, type));
-        } catch (IOException _) {
+        } catch (IOException exception) {
+            // Such a node must not be taken for lost.
+            if (AdminClient.describeFailure(exception).endsWith(KeyFence.UNCONFIRMED_KEY_MESSAGE)) {
+                throw new CommandException(node.name() + ": " + exception.getMessage(), exception);
+            }
             return Optional.empty();
         }
     }

@@ -141,6 +141,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts the node's process unless it is running, and returns at once. */
     public void launchNode(String name, boolean trustDisk) {
         getClusterFile().getNode(name);
+        CertificateAuthority.prepareRecoveryAuthority(directory.getPath());
         directory.updateClusterFile(file -> file.withNodes(file.nodes().stream()
                 .map(node -> node.name().equals(name) && !getProcess(node).isRunning()
                         ? node.withPid(NodeProcess.startProcess(getConfigFile(name), getLogFile(name), trustDisk)

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
@@ -21,6 +22,7 @@ import wold.placement.MapReset;
 import wold.raft.ReplicaStatus.WaitReason;
 import wold.raft.recovery.ResetOrder;
 import wold.raft.recovery.ResetResult;
+import wold.transaction.replica.LostEntries;
 
 /** The keys that may order a recovery, and those that survive it. */
 class RecoveryAuthorizationTest extends RecoveryClusterFixture {
@@ -108,6 +110,40 @@ class RecoveryAuthorizationTest extends RecoveryClusterFixture {
     }
 
     @Test
+    void reportsToAnUnconfirmedKeyOnlyWithTheSignatureOfTheAuthority() throws IOException {
+        waitUntil(ClusterStatus::isSettled);
+        Stream.of("a0", "b0").forEach(cluster::killNode);
+        ClusterFile.Node node = cluster.getClusterFile().nodes().getLast();
+        Path otherFile = directory.resolve("other/cluster.json");
+        cluster.getClusterFile().write(otherFile);
+        var otherDirectory = new ClusterDirectory(otherFile.getParent());
+        Map<String, ?> query =
+                Map.of("Shards", List.of(0), "Attempts", List.of(), "LostEntries", new LostEntries(Map.of()));
+
+        try (var otherClient = new AdminClient(otherDirectory.readClusterFile())) {
+            for (String operation : List.of(
+                    "DescribeNode",
+                    "DescribeCluster",
+                    "DescribeReplicas",
+                    "DescribeEncryption",
+                    "ListCachedKeyIds",
+                    "ScanAttempts")) {
+                assertThatThrownBy(() -> otherClient.sendOperation(node, operation, query, JsonNode.class))
+                        .as(operation)
+                        .hasMessageContaining("cannot confirm the access key");
+                assertThat(client.sendOperation(node, operation, query, JsonNode.class))
+                        .as(operation)
+                        .isNotEmpty();
+            }
+        }
+        // The command creates an authority that the node does not trust, and must not take the node for lost.
+        assertThatThrownBy(() -> DisasterRecovery.recoverCluster(
+                        otherDirectory, new DisasterRecovery.Options(false, List.of(), true), _ -> {}))
+                .hasMessageContainingAll("c0", "recovery-authority/ca.pem");
+        assertThat(otherFile.resolveSibling("recovery-authority/ca.pem")).exists();
+    }
+
+    @Test
     void refusesToRevokeTheLastAdminKey() throws IOException {
         ClusterFile file = cluster.getClusterFile();
         JsonNode key = client.callCluster("CreateAccessKey", Map.of("Rights", List.of("manage-cluster")));
@@ -125,7 +161,7 @@ class RecoveryAuthorizationTest extends RecoveryClusterFixture {
         // swapDisks has changed the pids by which the cluster is stopped.
         operatorFile.withNodes(cluster.getClusterFile().nodes()).write(cluster.getClusterFilePath());
 
-        try (var operator = new AdminClient(operatorFile)) {
+        try (var operator = new AdminClient(cluster.getClusterFile())) {
             var recovery = new DisasterRecovery(new ClusterDirectory(directory), operator);
             ResetPlan plan = recovery.createPlan();
             assertThatThrownBy(() -> recovery.describePlan(plan, List.of()))
