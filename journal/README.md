@@ -646,3 +646,6 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [export-replaces-definition](bugs/export-replaces-definition.md): `restore --replace` of an export dropped the table's definition.
 - [read-key-stops-backup](bugs/read-key-stops-backup.md): A read-only key could stop the continuous backup.
 - [access-log-rotation-erases-lines](bugs/access-log-rotation-erases-lines.md): A failed rotation erased confirmed lines of the access log.
+- [cut-off-node-answers-revoked-key](bugs/cut-off-node-answers-revoked-key.md): A node that was cut off reported to a revoked key.
+- [uncounted-resend-gets-400](bugs/uncounted-resend-gets-400.md): The resend of an applied write by .NET got status 400.
+- [idle-reader-omits-transactions](bugs/idle-reader-omits-transactions.md): `stream read --idle-seconds` exited without confirmed transactions.
