@@ -104,6 +104,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [raft-cache-misses](raft-cache-misses.md): Fewer cache misses for each visit to a Raft group.
 - [replica-cpu](replica-cpu.md): Cheaper checkpoints, and the changes and JVM options that gained nothing.
 - [event-loop](event-loop.md): Paced event loops, and their peer connections.
+- [one-cycle](one-cycle.md): One sync and one frame per link in each cycle, whose period follows one rule.
 - [two-paths](two-paths.md): Periods follow the load, and hot votes get iterations of their own.
 - [loop-period](loop-period.md): The loop period grows while the cores are busy.
 - [transport-cpu](transport-cpu.md): epoll and BoringSSL stay; io_uring, other allocators and faster LZ4 settings gain nothing.

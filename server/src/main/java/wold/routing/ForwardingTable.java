@@ -15,6 +15,7 @@ import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import wold.runtime.PeerStatus;
 import wold.runtime.Routes;
+import wold.runtime.SendSchedule;
 import wold.time.Clock;
 
 /**
@@ -42,7 +43,6 @@ public final class ForwardingTable implements Routes {
     private final Int2IntHashMap exitIdByNodeId = new Int2IntHashMap(PeerStatus.NO_NODE);
     private final Int2ObjectHashMap<int[]> fallbackRouteRelayIdsByNodeId = new Int2ObjectHashMap<>();
     private SiteGrid grid;
-    private double crossSiteWeight;
     private boolean forwardsMessages;
     private boolean hasRelays;
     private long nextRefreshNanos = Long.MIN_VALUE;
@@ -71,10 +71,6 @@ public final class ForwardingTable implements Routes {
         List<Member> ownMembers = Objects.requireNonNull(membersBySite.remove(self.site()));
         grid = new SiteGrid(self.id(), ownMembers, settings.maxLinkCount(), links);
         Int2IntCounterMap shardCountByPeerId = countCommonShards(topology);
-        // A transaction waits about equally often for both kinds of link. The mean wait is lowest when each link's
-        // frame rate follows the square root of its message rate.
-        crossSiteWeight =
-                Math.max(1, Math.sqrt((double) grid.getLinkCount() / Math.max(2, shardCountByPeerId.size() - 1)));
         entryPathByNodeId.clear();
         for (List<Member> members : membersBySite.values()) {
             if (members.size() >= settings.minForwardingNodeCount()) {
@@ -125,8 +121,8 @@ public final class ForwardingTable implements Routes {
     }
 
     @Override
-    public double getLinkWeight(int nodeId) {
-        return !grid.hasNode(nodeId) ? crossSiteWeight : grid.isInOwnVertex(nodeId) ? UNLIMITED_WEIGHT : 1;
+    public SendSchedule getSendSchedule(int nodeId) {
+        return grid.getSendSchedule(nodeId);
     }
 
     @Override

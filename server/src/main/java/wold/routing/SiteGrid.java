@@ -9,11 +9,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import wold.runtime.SendSchedule;
 
 /**
  * The paths inside one site, as one of its nodes sees them. Each machine is a vertex of a grid, and its coordinates are the
  * digits of its index in base {@code radix}. It has a link to each machine that differs in one digit, so a message takes
  * one hop per digit. The machine's first node, its <em>relay</em>, holds those links for all its nodes.
+ * A loaded node sends in one dimension per cycle, so a message that always takes the next one arrives within one round of them.
  *
  * <p>In a site whose nodes can all have a link to each other, every node is a vertex and the grid has one dimension.
  */
@@ -28,6 +31,7 @@ final class SiteGrid {
     private final int ownVertex;
     private final int radix;
     private final int[] neighborIds;
+    private final Int2ObjectHashMap<SendSchedule> scheduleByNeighborId = new Int2ObjectHashMap<>();
 
     /** {@code members} includes the node {@code ownId}. */
     SiteGrid(int ownId, List<Member> members, int maxLinkCount, LinkStates links) {
@@ -55,19 +59,24 @@ final class SiteGrid {
                 .filter(vertex -> countDifferentDigits(vertex) == 1)
                 .map(vertex -> nodeIdsByVertex[vertex][0])
                 .toArray();
+        int[] strides = IntStream.iterate(1, stride -> stride < nodeIdsByVertex.length, stride -> stride * radix)
+                .toArray();
+        for (int nodeId : neighborIds) {
+            int vertex = vertexByNodeId.get(nodeId);
+            for (int dimension = 0; dimension < strides.length; dimension++) {
+                if (vertex / strides[dimension] % radix != ownVertex / strides[dimension] % radix) {
+                    scheduleByNeighborId.put(nodeId, new SendSchedule(strides.length, dimension));
+                }
+            }
+        }
     }
 
-    /** Returns the number of the machine's links to other machines. */
-    int getLinkCount() {
-        return neighborIds.length;
+    SendSchedule getSendSchedule(int nodeId) {
+        return scheduleByNeighborId.getOrDefault(nodeId, SendSchedule.EVERY_CYCLE);
     }
 
     boolean hasNode(int nodeId) {
         return vertexByNodeId.containsKey(nodeId);
-    }
-
-    boolean isInOwnVertex(int nodeId) {
-        return vertexByNodeId.get(nodeId) == ownVertex;
     }
 
     /** Queries the next hops, which keeps them monitored. Otherwise a message on an idle path finds dead ones in turn. */
@@ -93,7 +102,7 @@ final class SiteGrid {
             return ownRelayId;
         }
         int bestId = nodeId;
-        long bestNanos = Long.MAX_VALUE;
+        long bestOrder = Long.MAX_VALUE;
         for (int stride = 1; stride < nodeIdsByVertex.length; stride *= radix) {
             int nextVertex = ownVertex + (vertex / stride % radix - ownVertex / stride % radix) * stride;
             if (nextVertex == vertex) {
@@ -102,17 +111,18 @@ final class SiteGrid {
             // The grid's last row is incomplete, but at least one dimension leads to a vertex that exists.
             if (nextVertex != ownVertex && nextVertex < nodeIdsByVertex.length) {
                 int relayId = nodeIdsByVertex[nextVertex][0];
-                long relayNanos = computeSendOrderNanos(relayId);
-                if (relayNanos < bestNanos) {
+                long relayOrder = computeSendOrder(relayId);
+                if (relayOrder < bestOrder) {
                     bestId = relayId;
-                    bestNanos = relayNanos;
+                    bestOrder = relayOrder;
                 }
             }
         }
         return bestId;
     }
 
-    private long computeSendOrderNanos(int relayId) {
+    /** A slow relay comes after all others, and the slowest last. */
+    private long computeSendOrder(int relayId) {
         if (links.isSuspected().test(relayId)) {
             return Long.MAX_VALUE;
         }
@@ -120,7 +130,10 @@ final class SiteGrid {
             return Long.MAX_VALUE - 1;
         }
         long relayDelayNanos = links.delayNanos().applyAsLong(relayId);
-        return links.lastSendNanos().applyAsLong(relayId) + (relayDelayNanos > SLOW_DELAY_NANOS ? relayDelayNanos : 0);
+        return relayDelayNanos > SLOW_DELAY_NANOS
+                ? relayDelayNanos
+                : getSendSchedule(relayId)
+                        .countCyclesUntilDue(links.nextCycleIndex().getAsLong());
     }
 
     /** The nodes of a machine mostly fail together, so a suspected relay stands for them until they have answered. */

@@ -2,9 +2,6 @@ package wold.runtime;
 
 /** One loop's view of the paths that transaction messages take in a cluster too large for a link between every pair. */
 public interface Routes {
-    /** The weight of frames that are sent outside the frame budget. */
-    double UNLIMITED_WEIGHT = Double.POSITIVE_INFINITY;
-
     /** Returns the node to which a message for {@code nodeId} is sent, which is {@code nodeId} on a direct path. */
     int getNextHop(int nodeId);
 
@@ -14,11 +11,10 @@ public interface Routes {
      */
     int getExit(int nodeId);
 
-    /** Returns whether the node's loops send together and at a limited rate, not each by itself. */
+    /** Returns whether the node's loops send together, not each by itself. */
     boolean sharesLinks();
 
-    /** Returns the share of that rate for the link to {@code nodeId}, relative to a link to a machine of the own site. */
-    double getLinkWeight(int nodeId);
+    SendSchedule getSendSchedule(int nodeId);
 
     boolean isInOwnSite(int nodeId);
 

@@ -24,7 +24,7 @@ import wold.storage.file.StartupReserve;
 /** Builds the production {@link StorageEnvironment}: files and threads. */
 public final class FileStorage {
     /** A sync costs the same CPU whatever it carries, so a busy log waits this long between the starts of two. */
-    private static final long MIN_SYNC_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
+    public static final long MIN_SYNC_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
 
     private static final int CHECKPOINT_NICENESS = 12;
     private static final int READ_THREAD_COUNT = 8;

@@ -36,6 +36,11 @@ public final class TimestampClock {
         return timestamp >>> MICROS_BITS;
     }
 
+    /** Returns the microseconds of {@code timestamp} without its generation. */
+    public static long getGenerationMicros(long timestamp) {
+        return timestamp - getFirstTimestamp(getGeneration(timestamp));
+    }
+
     /** Returns the running time from {@code startTimestamp} to {@code endTimestamp}, without the part in earlier generations. */
     public static long getElapsedMillis(long startTimestamp, long endTimestamp) {
         return (endTimestamp - Math.max(startTimestamp, getFirstTimestamp(getGeneration(endTimestamp)))) / 1_000;

@@ -3,7 +3,6 @@ package wold.transport;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,12 +15,11 @@ import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Network;
 import wold.runtime.Outbox;
-import wold.runtime.PriorityTask;
 import wold.runtime.Routes;
 
 /**
  * One loop's outbox and inbox. Frames from peers and from other loops arrive as tasks of the loop's executor. Each
- * iteration calls {@link #deliverLocalMessages} before the other components flush, and {@link #flush} last.
+ * iteration calls {@link #deliverLocalMessages} before the other components flush, and {@link #flushLocalFrames} after them.
  */
 public final class LoopTransport implements Outbox {
     private static final Logger LOG = LoggerFactory.getLogger(LoopTransport.class);
@@ -36,9 +34,6 @@ public final class LoopTransport implements Outbox {
     private final FrameOutbox peerOutbox;
     private final FrameOutbox bulkOutbox;
     private final FrameOutbox contactOutbox;
-    /** The destinations whose next frame has a message of {@link Outbox#PRIORITY_TYPE}. */
-    private final IntHashSet priorityNodeIds = new IntHashSet();
-
     private final FrameOutbox siblingOutbox;
     private final FrameOutbox ownOutbox;
     private final ArrayDeque<byte[]> ownFrames = new ArrayDeque<>();
@@ -87,11 +82,6 @@ public final class LoopTransport implements Outbox {
         return forwarder;
     }
 
-    /** Returns the time of the last frame on this loop's shared link to {@code nodeId}. */
-    public long getLastSendNanos(int nodeId) {
-        return getSharedLinks().getLastSendNanos(nodeId);
-    }
-
     @Override
     public ByteWriter beginMessage(int nodeId, int address, int type) {
         if (openOutbox.hasOpenMessage()) {
@@ -107,9 +97,6 @@ public final class LoopTransport implements Outbox {
                 case CONTACT_TYPE -> contactOutbox;
                 default -> peerOutbox;
             };
-            if (type == PRIORITY_TYPE) {
-                priorityNodeIds.add(nodeId);
-            }
         }
         return openOutbox.beginMessage(destination, address, type);
     }
@@ -139,44 +126,35 @@ public final class LoopTransport implements Outbox {
         }
     }
 
-    /** Sends the iteration's frames. Messages that remain for this loop post a task, so another iteration follows. */
-    public void flush() {
+    /** Posts the frames for the node's other loops. Messages that remain for this loop post a task, so another iteration follows. */
+    public void flushLocalFrames() {
         siblingOutbox.flushFrames();
+        if (ownOutbox.hasMessages()) {
+            context.executor().execute(this::deliverLocalMessages);
+        }
+    }
+
+    /** Sends the frames for other nodes, or submits them to the shared links. */
+    public void flushPeerFrames() {
         peerOutbox.flushFrames();
         bulkOutbox.flushFrames();
         contactOutbox.flushFrames();
         if (context.loopIndex() == 0) {
             transport.getDetector().flushProbes();
         }
-        if (ownOutbox.hasMessages()) {
-            context.executor().execute(this::deliverLocalMessages);
-        }
-    }
-
-    /** Sends only the frames with a message of {@link Outbox#PRIORITY_TYPE}, and those to other loops, which need no system call. */
-    public void flushPriorityFrames() {
-        siblingOutbox.flushFrames();
-        while (!priorityNodeIds.isEmpty()) {
-            peerOutbox.flushFrame(priorityNodeIds.iterator().nextValue());
-        }
-    }
-
-    public boolean expectsPriorityFrames() {
-        return transport.expectsPriorityFrames();
     }
 
     /** Any thread may call it. */
-    void postPeerFrame(int senderId, byte[] frame, boolean hasPriority) {
+    void postPeerFrame(int senderId, byte[] frame) {
         if (inboxBytes.get() > maxInboxBytes) {
             transport.getCounters().droppedFrames().increment();
             return;
         }
         inboxBytes.addAndGet(frame.length);
-        Runnable task = () -> {
+        context.executor().execute(() -> {
             inboxBytes.addAndGet(-frame.length);
             deliverFrame(senderId, frame);
-        };
-        context.executor().execute(hasPriority ? new PriorityTask(task) : task);
+        });
     }
 
     void setSharedLinks(SharedLinks links) {
@@ -199,10 +177,9 @@ public final class LoopTransport implements Outbox {
     }
 
     private void dispatchFrame(int nodeId, ByteWriter frame) {
-        boolean hasPriority = priorityNodeIds.remove(nodeId);
         if (routes != null && routes.sharesLinks()) {
-            getSharedLinks()
-                    .submitFrame(nodeId, frame, hasPriority ? Routes.UNLIMITED_WEIGHT : routes.getLinkWeight(nodeId));
+            transport.recordSharedLinkUse();
+            getSharedLinks().submitFrame(nodeId, frame, routes.getSendSchedule(nodeId));
         } else {
             sendFrame(nodeId, frame);
         }
@@ -219,7 +196,7 @@ public final class LoopTransport implements Outbox {
     /** Only large frames are subject to the inbox limit, so that the loops of a node lose no message under normal load. */
     private void postLocalFrame(byte[] frame) {
         if (frame.length >= FrameOutbox.TARGET_FRAME_BYTES) {
-            postPeerFrame(context.nodeId(), frame, false);
+            postPeerFrame(context.nodeId(), frame);
         } else {
             context.executor().execute(() -> deliverFrame(context.nodeId(), frame));
         }

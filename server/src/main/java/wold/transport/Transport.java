@@ -13,7 +13,6 @@ import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.Network;
 import wold.runtime.PeerStatus;
-import wold.time.Clock;
 import wold.time.ClusterClock;
 
 /** The sans-IO transport of one node: it hands each inbound frame to the loops that its messages address. */
@@ -23,7 +22,6 @@ public final class Transport implements Network.Receiver {
     public static final int LOOPS_PER_LINK_THREAD = 3;
 
     static final int MAX_TRANSPORT_TYPE = 15;
-    private static final long PRIORITY_EXPECTATION_NANOS = 500_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
     private final List<LoopTransport> loops = new ArrayList<>();
@@ -32,10 +30,8 @@ public final class Transport implements Network.Receiver {
     private final FailureDetector detector;
     private final FallbackRoutes fallbackRoutes = new FallbackRoutes();
     private final Network network;
-    private final Clock clock;
-    private final int sharedFramesPerSecond;
     private final ClusterClock clusterClock;
-    private volatile long priorityEndNanos = Long.MIN_VALUE;
+    private volatile boolean usesSharedLinks;
 
     /** Creates the transport for {@code contexts}, which holds every loop of the node in index order. */
     public Transport(List<LoopContext> contexts, Network network, TransportSettings settings) {
@@ -44,8 +40,6 @@ public final class Transport implements Network.Receiver {
         }
         clusterClock = new ClusterClock(contexts.getFirst().clock());
         this.network = network;
-        clock = contexts.getFirst().clock();
-        sharedFramesPerSecond = settings.sharedFramesPerSecond();
         detector = new FailureDetector(
                 contexts.getFirst(), (nodeId, frame) -> getLoop(0).sendProbes(nodeId, frame), settings, clusterClock);
         for (LoopContext context : contexts) {
@@ -59,17 +53,13 @@ public final class Transport implements Network.Receiver {
     }
 
     /**
-     * Creates the links that {@link #LOOPS_PER_LINK_THREAD} loops share, before any loop runs. Their owner flushes them
-     * after each of its iterations.
+     * Creates the links that {@link #LOOPS_PER_LINK_THREAD} loops share, before any loop runs. Their owner flushes them.
      *
      * @param linkThread the owner, or null if the node's only loop is
      */
     public SharedLinks attachLinkOwner(int ownerIndex, @Nullable Executor linkThread) {
         var links = new SharedLinks(
-                (nodeId, frame) -> sendFrame(Network.FIRST_LINK_POOL + ownerIndex, nodeId, frame),
-                linkThread,
-                clock,
-                () -> sharedFramesPerSecond);
+                (nodeId, frame) -> sendFrame(Network.FIRST_LINK_POOL + ownerIndex, nodeId, frame), linkThread);
         loops.stream()
                 .skip((long) ownerIndex * LOOPS_PER_LINK_THREAD)
                 .limit(LOOPS_PER_LINK_THREAD)
@@ -110,9 +100,15 @@ public final class Transport implements Network.Receiver {
         return detector.hasAnsweredSince(nodeId, nanos);
     }
 
-    /** Returns whether a priority frame has arrived recently. A hot item's votes follow each other. Any thread may call it. */
-    public boolean expectsPriorityFrames() {
-        return clock.getNanos() < priorityEndNanos;
+    /** Returns whether any loop has submitted a frame to its shared links. Any thread may call it. */
+    public boolean usesSharedLinks() {
+        return usesSharedLinks;
+    }
+
+    void recordSharedLinkUse() {
+        if (!usesSharedLinks) {
+            usesSharedLinks = true;
+        }
     }
 
     public TransportCounters getCounters() {
@@ -121,22 +117,18 @@ public final class Transport implements Network.Receiver {
 
     @Override
     public void receiveFrame(int senderId, byte[] frame) {
-        FrameSplitter.Parts parts;
+        byte[][] frameByLoop;
         try {
-            parts = FrameSplitter.splitFrame(frame, loops.size());
+            frameByLoop = FrameSplitter.splitFrame(frame, loops.size());
         } catch (DecodingException exception) {
             counters.malformedMessages().increment();
             LOG.error("dropped malformed frame from node={}: {}", senderId, exception.getMessage());
             return;
         }
         detector.recordFrame(senderId, frame);
-        if (parts.priorityLoopMask() != 0) {
-            priorityEndNanos = clock.getNanos() + PRIORITY_EXPECTATION_NANOS;
-        }
-        byte[][] frameByLoop = parts.frameByLoop();
         for (int loopIndex = 0; loopIndex < frameByLoop.length; loopIndex++) {
             if (frameByLoop[loopIndex] != null) {
-                loops.get(loopIndex).postPeerFrame(senderId, frameByLoop[loopIndex], parts.hasPriority(loopIndex));
+                loops.get(loopIndex).postPeerFrame(senderId, frameByLoop[loopIndex]);
             }
         }
     }

@@ -10,14 +10,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param suspicionTimeoutNanos the silence after which a node is suspected
  * @param monitorDurationNanos how long a node stays monitored after the last query about it
  * @param maxInboxBytes the size of the undelivered peer frames of one loop above which further frames are dropped
- * @param sharedFramesPerSecond how many frames one thread sends on all its shared links together
  */
 public record TransportSettings(
-        long pingIntervalNanos,
-        long suspicionTimeoutNanos,
-        long monitorDurationNanos,
-        long maxInboxBytes,
-        int sharedFramesPerSecond) {
-    public static final TransportSettings DEFAULT = new TransportSettings(
-            MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(300), SECONDS.toNanos(5), 128L << 20, 2000);
+        long pingIntervalNanos, long suspicionTimeoutNanos, long monitorDurationNanos, long maxInboxBytes) {
+    public static final TransportSettings DEFAULT =
+            new TransportSettings(MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(300), SECONDS.toNanos(5), 128L << 20);
 }

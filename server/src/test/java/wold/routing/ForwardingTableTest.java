@@ -14,10 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wold.runtime.ManualClock;
+import wold.runtime.SendSchedule;
 
 class ForwardingTableTest {
     private final ManualClock clock = new ManualClock();
-    private int lastSendNodeId;
+    private long nextCycleIndex;
     private int defaultDelayMillis = 10;
     private final Map<Integer, Integer> delayMillisByNodeId = new HashMap<>();
     private final Set<Integer> decliningIds = new HashSet<>();
@@ -135,9 +136,9 @@ class ForwardingTableTest {
     @Test
     void takesDimensionWhoseLinkSendsNext() {
         createTables(Topologies.createMembers(25));
-        lastSendNodeId = 7;
+        nextCycleIndex = 1;
         assertThat(findPath(1, 22)).containsExactly(16, 22);
-        lastSendNodeId = 16;
+        nextCycleIndex = 2;
         assertThat(findPath(1, 22)).containsExactly(7, 22);
     }
 
@@ -162,7 +163,7 @@ class ForwardingTableTest {
         assertThat(findPath(1, 103)).containsExactly(102, 103);
         assertThat(findPath(101, 1)).containsExactly(102, 1);
         assertThat(findPath(101, 103)).containsExactly(103);
-        assertThat(tableByNodeId.get(101).getLinkWeight(102)).isInfinite();
+        assertThat(tableByNodeId.get(101).getSendSchedule(102)).isEqualTo(SendSchedule.EVERY_CYCLE);
 
         suspectedIds.add(102);
         assertThat(findPath(101, 1)).containsExactly(103, 1);
@@ -182,10 +183,11 @@ class ForwardingTableTest {
     }
 
     @Test
-    void weightsLinkBetweenSitesBySquareRootOfLinkCounts() {
-        createTables(Topologies.createMembers(19));
-        assertThat(tableByNodeId.get(1).getLinkWeight(2)).isEqualTo(3);
-        assertThat(tableByNodeId.get(1).getLinkWeight(4)).isEqualTo(1);
+    void sendsInOneDimensionPerCycleAndBetweenSitesInEvery() {
+        createTables(Topologies.createMembers(25));
+        assertThat(tableByNodeId.get(1).getSendSchedule(7)).isEqualTo(new SendSchedule(2, 0));
+        assertThat(tableByNodeId.get(1).getSendSchedule(16)).isEqualTo(new SendSchedule(2, 1));
+        assertThat(tableByNodeId.get(1).getSendSchedule(2)).isEqualTo(SendSchedule.EVERY_CYCLE);
     }
 
     private void createTables(List<Member> members) {
@@ -204,7 +206,7 @@ class ForwardingTableTest {
                                     nodeId -> nodeId == member.id()
                                             ? 0
                                             : delayMillisByNodeId.getOrDefault(nodeId, defaultDelayMillis) * 1_000_000L,
-                                    nodeId -> nodeId == lastSendNodeId ? 1 : 0)));
+                                    () -> nextCycleIndex)));
         }
     }
 

@@ -15,6 +15,7 @@ import wold.runtime.LoopContext;
 import wold.runtime.ManualClock;
 import wold.runtime.Network;
 import wold.runtime.Routes;
+import wold.runtime.SendSchedule;
 
 /** Nodes 1, 2 and 3 have two loops each and form a line, so node 2 forwards between the others. Node 1 is in another site. */
 class ForwarderTest {
@@ -40,14 +41,14 @@ class ForwarderTest {
     }
 
     @Test
-    void mergesMessagesOfAllLoopsWithinFrameBudget() {
+    void mergesMessagesOfAllLoopsIntoOneFramePerFlush() {
         advanceTime(1000 * MILLISECOND, () -> {
             first.sendValue(0, 3, 0, 0);
             first.sendValue(1, 3, 1, 0);
         });
         advanceTime(10 * MILLISECOND, () -> {});
         assertThat(last.deliveries).hasSize(20_000);
-        assertThat(first.dataFrameCount).isEqualTo(TransportSettings.DEFAULT.sharedFramesPerSecond());
+        assertThat(first.dataFrameCount).isEqualTo(10_000);
     }
 
     @Test
@@ -154,7 +155,7 @@ class ForwarderTest {
             }
             transport.getLoop(0).tick();
             IntStream.range(0, LOOP_COUNT)
-                    .forEach(index -> transport.getLoop(index).flush());
+                    .forEach(index -> transport.getLoop(index).flushPeerFrames());
             links.flushFrames();
         }
 
@@ -179,8 +180,8 @@ class ForwarderTest {
         }
 
         @Override
-        public double getLinkWeight(int peerId) {
-            return 1;
+        public SendSchedule getSendSchedule(int peerId) {
+            return SendSchedule.EVERY_CYCLE;
         }
 
         @Override

@@ -105,7 +105,8 @@ final class TransportPair {
             }
             for (int i = 0; i < loopCount; i++) {
                 transport.getLoop(i).deliverLocalMessages();
-                transport.getLoop(i).flush();
+                transport.getLoop(i).flushLocalFrames();
+                transport.getLoop(i).flushPeerFrames();
             }
         }
     }

@@ -6,9 +6,6 @@ import wold.transport.SharedLinks;
 
 /** Drives one {@link SharedLinks} as a link thread does in production: the loops' tasks, then the flush. */
 final class SimulatedLinkThread implements Executor {
-    /** The delay of an iteration while frames wait for the budget. */
-    private static final long PERIOD_NANOS = 500 * Scheduler.MICROSECOND;
-
     private final SimulatedProcess process;
     private final SharedLinks links;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -38,8 +35,5 @@ final class SimulatedLinkThread implements Executor {
             tasks.remove().run();
         }
         links.flushFrames();
-        if (links.hasFrames()) {
-            scheduleIteration(PERIOD_NANOS);
-        }
     }
 }

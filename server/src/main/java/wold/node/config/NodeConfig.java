@@ -29,8 +29,6 @@ public record NodeConfig(
         int accessLogMib,
         MasterKeySource masterKeySource,
         Resources resources,
-        int loopPeriodMicros,
-        int batchPeriodMicros,
         boolean warmUp,
         @Nullable TlsFiles tls,
         List<Path> recoveryCaFiles) {
@@ -52,15 +50,11 @@ public record NodeConfig(
                             "nodes_per_machine",
                             "loops",
                             "memory_mib",
-                            "loop_period_micros",
-                            "batch_period_micros",
                             "warm_up",
                             "allow_plaintext",
                             "seeds",
                             "tls"))
             .toList();
-    private static final int DEFAULT_LOOP_PERIOD_MICROS = 200;
-    private static final int DEFAULT_BATCH_PERIOD_MICROS = 8000;
 
     /** Throws {@code StartupException} if either file is wrong. */
     public static NodeConfig readFile(Path file) {
@@ -118,8 +112,6 @@ public record NodeConfig(
                 table.getInt("access_log_mib", 8, 1 << 24, 1024),
                 readMasterKeySource(table, file),
                 resources,
-                table.getInt("loop_period_micros", 0, 5000, DEFAULT_LOOP_PERIOD_MICROS),
-                table.getInt("batch_period_micros", 0, 15_000, DEFAULT_BATCH_PERIOD_MICROS),
                 table.hasKey("warm_up")
                         ? table.getBoolean("warm_up")
                         : !self.gatewayOnly() && (resources.sharesCore() || resources.hasMemoryForWarmUp()),
@@ -160,8 +152,6 @@ public record NodeConfig(
                 accessLogMib,
                 masterKeySource,
                 newResources,
-                loopPeriodMicros,
-                batchPeriodMicros,
                 warmUp,
                 tls,
                 recoveryCaFiles);

@@ -28,8 +28,8 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
     /** A second loop doubles the connections and halves the batches, which two cores do not repay (journal/scaling.md). */
     private static final int MAX_CORES_FOR_ONE_LOOP = 2;
 
-    /** A shorter period saturates a shared core, and gains no latency (journal/site-grid.md). */
-    private static final long SHARED_CORE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    /** Three small nodes fit one core, and each wake-up finds the caches filled by another. */
+    private static final double SHARED_CORE_CAPACITY = 0.2;
 
     /** The warm-up holds about 100 MB of the heap, at the same time as the replayed log. */
     private static final int MIN_WARM_UP_MEMORY_MIB = 2048;
@@ -104,7 +104,7 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
 
     /**
      * A frame sent and one received cost a one-core machine about 0.2 ms (journal/forwarding.md), and its nodes stall for
-     * 200 ms at times, so they send and suspect less. Undelivered frames are on the heap.
+     * 200 ms at times, so they ping and suspect less. Undelivered frames are on the heap.
      */
     public TransportSettings createTransportSettings() {
         TransportSettings defaults = TransportSettings.DEFAULT;
@@ -112,25 +112,19 @@ public record Resources(int loopCount, int memoryMib, boolean sharesCore) {
                 defaults.pingIntervalNanos() * (sharesCore ? 2 : 1),
                 sharesCore ? TimeUnit.MILLISECONDS.toNanos(500) : defaults.suspicionTimeoutNanos(),
                 defaults.monitorDurationNanos(),
-                Math.min(defaults.maxInboxBytes(), getHeapBytes() / Math.max(8, 4 * loopCount)),
-                defaults.sharedFramesPerSecond() / (sharesCore ? 2 : 1));
+                Math.min(defaults.maxInboxBytes(), getHeapBytes() / Math.max(8, 4 * loopCount)));
     }
 
-    /**
-     * On a shared core every wake-up finds the caches filled by another process and costs up to a millisecond, so the
-     * period grows further, and an idle loop ticks less often. Late iterations only batch more there.
-     */
-    public LoopTiming createLoopTiming(long minPeriodNanos) {
+    /** On a shared core every wake-up finds the caches filled by another process, so an idle loop ticks less often. */
+    public LoopTiming createLoopTiming() {
         return sharesCore
-                ? new LoopTiming(
-                        minPeriodNanos == 0 ? 0 : Math.max(minPeriodNanos, SHARED_CORE_PERIOD_NANOS),
-                        SHARED_CORE_PERIOD_NANOS,
-                        TimeUnit.MILLISECONDS.toNanos(15),
-                        2,
-                        TimeUnit.MILLISECONDS.toNanos(15),
-                        TimeUnit.MILLISECONDS.toNanos(50))
-                : new LoopTiming(
-                        minPeriodNanos, TimeUnit.MILLISECONDS.toNanos(3), TimeUnit.MILLISECONDS.toNanos(2), 2, 0, 0);
+                ? new LoopTiming(TimeUnit.MILLISECONDS.toNanos(15), TimeUnit.MILLISECONDS.toNanos(50))
+                : new LoopTiming(0, 0);
+    }
+
+    /** Returns the number of loops with a core each that would have the same capacity. */
+    public double getLoopCapacity() {
+        return sharesCore ? SHARED_CORE_CAPACITY : loopCount;
     }
 
     /** Returns the options of the node's JVM. journal/event-loop.md has the reasons. */

@@ -31,6 +31,7 @@ import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
 import wold.runtime.LoopContext;
+import wold.runtime.PriorityTask;
 import wold.runtime.StorageException;
 import wold.storage.FileStorage;
 import wold.storage.environment.ClusterIdFile;
@@ -93,8 +94,7 @@ final class NodeFactory {
             boolean trustDisk,
             List<LoopContext> contexts,
             TcpNetwork network,
-            BasePeriod basePeriod,
-            LoopCycle cycle,
+            Cycle cycle,
             UncaughtExceptionHandler errorHandler) {
         // Once the directory is open, an earlier release refuses it.
         checkFileLimit(readFileLimit());
@@ -140,11 +140,16 @@ final class NodeFactory {
                     config.dataDirectory(),
                     config.getMarkerFile(),
                     encryption,
-                    () -> Math.max(basePeriod.getSyncNanos(), cycle.getOutputTimeoutNanos()),
+                    cycle::getSyncTimeoutNanos,
                     errorHandler);
             ClusterIdFile.checkClusterId(storage.disk(), config.cluster().clusterId());
             // Any priority task ends the pause between two syncs.
-            cycle.addOutputStage(storage.logExecutor(), () -> {});
+            var pauseEnd = new PriorityTask(() -> {});
+            cycle.syncStep.addListener(() -> {
+                if (cycle.getSyncTimeoutNanos() > FileStorage.MIN_SYNC_INTERVAL_NANOS) {
+                    storage.logExecutor().execute(pauseEnd);
+                }
+            });
             var witnessFile = WitnessFile.openWitness(
                     config.getWitnessFile(),
                     config.getFormat2WitnessFile(),

@@ -91,6 +91,10 @@ final class ConnectionPool {
         }
     }
 
+    boolean isShared() {
+        return poolIndex >= Network.FIRST_LINK_POOL;
+    }
+
     /** Takes a channel that this loop has registered, and the bytes that were read with its pool. */
     void acceptConnection(Channel channel, ByteBuf firstBytes) {
         TcpSettings.Tls tls = network.settings.tls();

@@ -8,26 +8,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import wold.node.config.LoopTiming;
-import wold.runtime.PriorityTask;
 
 class LoopThreadTest {
-    private static final long PERIOD_NANOS = MILLISECONDS.toNanos(10);
-    private static final int TASK_COUNT = 100;
+    private static final int TASK_COUNT = 20;
 
     @Test
-    void runsPriorityTasksBetweenTheIterationsOfALongPeriod() throws Exception {
-        var loop = new LoopThread("loop-0", new LoopTiming(PERIOD_NANOS, 0, 0, 0, 0, 0), () -> PERIOD_NANOS);
-        loop.start(new ListeningWork());
+    void letsTasksAccumulateUntilThePlannedIteration() throws Exception {
+        var loop = new LoopThread("loop-0", new LoopTiming(0, 0));
+        loop.start(new PacedWork());
         try {
-            // Back-to-back tasks make the loop pace itself after 32 periods.
-            while (!loop.isPacing()) {
+            long startNanos = System.nanoTime();
+            for (int i = 0; i < TASK_COUNT; i++) {
                 runTask(loop);
             }
-            long firstIterationCount = loop.getIterationCount();
-            for (int i = 0; i < TASK_COUNT; i++) {
-                runTask(task -> loop.execute(new PriorityTask(task)));
-            }
-            assertThat(loop.getIterationCount() - firstIterationCount).isLessThan(TASK_COUNT - 1);
+            assertThat(System.nanoTime() - startNanos).isGreaterThan(TASK_COUNT / 2 * PacedWork.SLEEP_NANOS);
         } finally {
             loop.stop();
         }
@@ -35,7 +29,7 @@ class LoopThreadTest {
 
     @Test
     void leavesTasksToTheNextIterationAfterALongOne() throws Exception {
-        var loop = new LoopThread("loop-0", new LoopTiming(PERIOD_NANOS, 0, 0, 0, 0, 0), () -> PERIOD_NANOS);
+        var loop = new LoopThread("loop-0", new LoopTiming(0, 0));
         var firstIteration = CompletableFuture.supplyAsync(
                 () -> {
                     for (long endNanos = System.nanoTime() + MILLISECONDS.toNanos(250);
@@ -46,7 +40,7 @@ class LoopThreadTest {
                 },
                 loop);
         var secondIteration = CompletableFuture.supplyAsync(loop::getIterationCount, loop);
-        loop.start(new ListeningWork());
+        loop.start(new PacedWork());
         try {
             assertThat(secondIteration.get(10, SECONDS)).isGreaterThan(firstIteration.get());
         } finally {
@@ -58,7 +52,9 @@ class LoopThreadTest {
         CompletableFuture.runAsync(() -> {}, loop).get(10, SECONDS);
     }
 
-    private static final class ListeningWork implements LoopThread.Work {
+    private static final class PacedWork implements LoopThread.Work {
+        static final long SLEEP_NANOS = MILLISECONDS.toNanos(5);
+
         @Override
         public void start() {}
 
@@ -69,8 +65,8 @@ class LoopThreadTest {
         public void finishIteration() {}
 
         @Override
-        public boolean expectsPriorityFrames() {
-            return true;
+        public long planNextIteration() {
+            return SLEEP_NANOS;
         }
     }
 }

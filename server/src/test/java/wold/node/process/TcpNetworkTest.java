@@ -78,9 +78,8 @@ class TcpNetworkTest {
     private final class Peer implements Network.Receiver, LoopThread.Work {
         final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
         final BlockingQueue<Integer> failedNodeIds = new LinkedBlockingQueue<>();
-        final List<LoopThread> loops = List.of(
-                new LoopThread("loop-0", new LoopTiming(400_000, 400_000, 2_000_000, 2, 0, 0), () -> 400_000),
-                new LoopThread("loop-1", new LoopTiming(0, 0, 0, 0, 0, 0), () -> 0));
+        final List<LoopThread> loops =
+                List.of(new LoopThread("loop-0", new LoopTiming(0, 0)), new LoopThread("loop-1", new LoopTiming(0, 0)));
         final InjectedConditions conditions;
         final TcpNetwork network;
         final int nodeId;

@@ -148,8 +148,6 @@ class EncryptionApiTest {
                         0,
                         null,
                         null,
-                        0,
-                        0,
                         false,
                         null,
                         List.of()));
