@@ -11,8 +11,8 @@ public interface Outbox {
     /** Messages of this type use a connection of their own, so that they delay no other message. */
     int BULK_TYPE = 47;
 
-    /** A frame with a message of this type waits for no frame budget, and for no period of the receiving loop. */
-    int PRIORITY_TYPE = 46;
+    /** Nodes of 0.5.0 send this type to ask for an early sync. It carries no state, and is ignored. */
+    int RETIRED_PRIORITY_TYPE = 46;
 
     /** Messages of this type travel with the failure detector's probes, so they queue behind no data between sites. */
     int CONTACT_TYPE = 45;

@@ -8,11 +8,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 import wold.runtime.Marker;
-import wold.runtime.PriorityTask;
 import wold.storage.environment.EncryptionSettings;
 import wold.storage.environment.StorageEnvironment;
 import wold.storage.file.AnonymousMemory;
@@ -23,9 +20,6 @@ import wold.storage.file.StartupReserve;
 
 /** Builds the production {@link StorageEnvironment}: files and threads. */
 public final class FileStorage {
-    /** A sync costs the same CPU whatever it carries, so a busy log waits this long between the starts of two. */
-    public static final long MIN_SYNC_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
-
     private static final int CHECKPOINT_NICENESS = 12;
     private static final int READ_THREAD_COUNT = 8;
 
@@ -35,7 +29,7 @@ public final class FileStorage {
      * Locks {@code dataDirectory}, creating it if needed.
      *
      * @param markerFile a file of this node alone, on tmpfs
-     * @param syncIntervalNanos lengthens the interval between the syncs of a busy log
+     * @param paceLog wraps the executor of the log's thread, to delay its syncs
      * @param onFailure stops the node
      */
     @SuppressWarnings("MustBeClosedChecker") // The environment's shutdown closes the arena.
@@ -43,7 +37,7 @@ public final class FileStorage {
             Path dataDirectory,
             Path markerFile,
             EncryptionSettings encryption,
-            LongSupplier syncIntervalNanos,
+            UnaryOperator<Executor> paceLog,
             Thread.UncaughtExceptionHandler onFailure) {
         Libc.limitFreeMemory();
         FileDisk disk = FileDisk.open(dataDirectory);
@@ -74,7 +68,7 @@ public final class FileStorage {
                 byteCount -> AnonymousMemory.allocate(arena, byteCount),
                 AnonymousMemory::prefaultMemory,
                 AnonymousMemory::releaseMemory,
-                new PacedExecutor(log, syncIntervalNanos),
+                paceLog.apply(log),
                 checkpoint,
                 maintenance,
                 read,
@@ -99,41 +93,5 @@ public final class FileStorage {
         // A thread that started on demand could inherit the niceness of the checkpoint thread.
         pool.prestartAllCoreThreads();
         return pool;
-    }
-
-    /** Delays a task that the running task submits. One that finds the executor idle starts at once. */
-    private static final class PacedExecutor implements Executor {
-        private final Executor delegate;
-        private final LongSupplier intervalNanos;
-        private volatile boolean skipsPause;
-        private volatile @Nullable Thread pausingThread;
-        private final ThreadLocal<Long> taskStartNanos = new ThreadLocal<>();
-
-        PacedExecutor(Executor delegate, LongSupplier intervalNanos) {
-            this.intervalNanos = intervalNanos;
-            this.delegate = delegate;
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            if (task instanceof PriorityTask) {
-                skipsPause = true;
-                LockSupport.unpark(pausingThread);
-                delegate.execute(task);
-                return;
-            }
-            Long submitterStartNanos = taskStartNanos.get();
-            delegate.execute(() -> {
-                pausingThread = Thread.currentThread();
-                if (submitterStartNanos != null && !skipsPause) {
-                    LockSupport.parkNanos(submitterStartNanos
-                            + Math.max(MIN_SYNC_INTERVAL_NANOS, intervalNanos.getAsLong())
-                            - System.nanoTime());
-                }
-                skipsPause = false;
-                taskStartNanos.set(System.nanoTime());
-                task.run();
-            });
-        }
     }
 }

@@ -137,16 +137,6 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
-    /** Starts the sync of the loop's open batch without a pause. {@code onSynced} runs after its listener. */
-    public void prioritizeSync(int loopIndex, Runnable onSynced) {
-        loops.get(loopIndex).prioritizeSync(onSynced);
-    }
-
-    /** Flushes the loop's open batch if {@link #prioritizeSync} was called for it. */
-    public void flushPriorityBatch(int loopIndex) {
-        loops.get(loopIndex).flushPriorityBatch();
-    }
-
     /** Starts to write the formats of cluster version 6, which an earlier release cannot read. Any thread may call it. */
     public void activateVersion6() {
         disk.log().enableStamps();

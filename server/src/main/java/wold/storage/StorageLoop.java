@@ -2,8 +2,6 @@ package wold.storage;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +13,6 @@ import wold.runtime.Invariants;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.OffHeapBlock;
-import wold.runtime.PriorityTask;
 import wold.runtime.ScratchFile;
 import wold.runtime.ShardStore;
 import wold.runtime.StorageException;
@@ -43,7 +40,6 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     private final RowLoader loader;
     final DiskScratchFile scratchFile;
     private final Int2ObjectHashMap<CachedShardStore> stores = new Int2ObjectHashMap<>();
-    private final List<Runnable> priorityActions = new ArrayList<>();
     private final ArrayDeque<ByteWriter> pooledBatches = new ArrayDeque<>();
     private final SyncHistory syncHistory = new SyncHistory();
     private ByteWriter openBatch = new ByteWriter(INITIAL_BATCH_BYTES);
@@ -140,7 +136,6 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
     @Override
     public void flush() {
         if (openBatch.getLength() == 0) {
-            priorityActions.clear();
             return;
         }
         submitBatch(openBatch);
@@ -151,32 +146,8 @@ public final class StorageLoop implements LoopStorage, Checkpointer.Loop {
         long batchNumber = openBatchNumber++;
         long submitNanos = loop.clock().getNanos();
         unsyncedBytes += batch.getLength();
-        if (priorityActions.isEmpty()) {
-            disk.log()
-                    .appendBatch(
-                            batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber, submitNanos)));
-            return;
-        }
-        List<Runnable> actions = List.copyOf(priorityActions);
-        priorityActions.clear();
         disk.log()
-                .appendBatch(
-                        batch,
-                        _ -> loop.executor().execute(new PriorityTask(() -> {
-                            onBatchSynced(batch, batchNumber, submitNanos);
-                            actions.forEach(Runnable::run);
-                        })));
-        disk.log().endPause();
-    }
-
-    void flushPriorityBatch() {
-        if (!priorityActions.isEmpty()) {
-            flush();
-        }
-    }
-
-    void prioritizeSync(Runnable onSynced) {
-        priorityActions.add(onSynced);
+                .appendBatch(batch, _ -> loop.executor().execute(() -> onBatchSynced(batch, batchNumber, submitNanos)));
     }
 
     private void onBatchSynced(ByteWriter batch, long batchNumber, long submitNanos) {

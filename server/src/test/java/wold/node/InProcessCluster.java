@@ -131,7 +131,7 @@ final class InProcessCluster implements AutoCloseable {
                     directory.resolve(member.name()),
                     directory.resolve(member.name() + ".marker"),
                     EncryptionSettings.PLAINTEXT,
-                    () -> 0,
+                    executor -> executor,
                     (_, cause) -> failure.completeExceptionally(cause));
             node = new Node(
                     identity,

@@ -91,7 +91,7 @@ class FileStorageTest implements Clock, LoopStorage.Listener {
                 root,
                 root.resolve("marker"),
                 EncryptionSettings.PLAINTEXT,
-                () -> 0,
+                executor -> executor,
                 (_, failure) -> tasks.add(() -> {
                     throw new AssertionError(failure);
                 }));

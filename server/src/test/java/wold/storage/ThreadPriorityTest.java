@@ -22,7 +22,11 @@ class ThreadPriorityTest {
             return status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16];
         };
         StorageEnvironment environment = FileStorage.createEnvironment(
-                root.resolve("data"), root.resolve("marker"), EncryptionSettings.PLAINTEXT, () -> 0, (_, _) -> {});
+                root.resolve("data"),
+                root.resolve("marker"),
+                EncryptionSettings.PLAINTEXT,
+                executor -> executor,
+                (_, _) -> {});
         try {
             for (Executor executor :
                     List.of(environment.logExecutor(), environment.maintenanceExecutor(), environment.readExecutor())) {

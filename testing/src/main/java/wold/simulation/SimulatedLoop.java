@@ -5,7 +5,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.node.NodeLoop;
-import wold.runtime.PriorityTask;
 import wold.runtime.ResourceMeter;
 import wold.transaction.client.Database;
 import wold.transport.SharedLinks;
@@ -25,7 +24,6 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     private @Nullable SharedLinks links;
     private @Nullable SimulatedGateway gateway;
     private boolean iterationScheduled;
-    private long priorityDueNanos = Long.MAX_VALUE;
     private long tickDueNanos;
     private long chargedNanos;
     private long totalChargedNanos;
@@ -111,9 +109,6 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     public void execute(Runnable task) {
         tasks.add(task);
         scheduleIteration();
-        if (task instanceof PriorityTask && process.machine.periodNanos > 0) {
-            schedulePriorityIteration(0);
-        }
     }
 
     /**
@@ -153,24 +148,6 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
         }
     }
 
-    private void schedulePriorityIteration(long delayNanos) {
-        if (delayNanos == Long.MAX_VALUE) {
-            return;
-        }
-        long dueNanos = scheduler.getNanos() + Math.max(delayNanos, getBusyNanos());
-        if (dueNanos < priorityDueNanos) {
-            priorityDueNanos = dueNanos;
-            process.scheduleTask(dueNanos - scheduler.getNanos(), () -> {
-                if (priorityDueNanos == dueNanos) {
-                    priorityDueNanos = Long.MAX_VALUE;
-                    runTasks(tasks.size());
-                    getNodeLoop().flushPriorityWork();
-                    schedulePriorityIteration(getNodeLoop().getPriorityDelayNanos());
-                }
-            });
-        }
-    }
-
     private void finishIteration() {
         if (gateway != null) {
             gateway.serveSockets();
@@ -181,9 +158,6 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
         }
         busyUntilNanos = scheduler.getNanos() + chargedNanos;
         chargedNanos = 0;
-        if (process.machine.periodNanos > 0) {
-            schedulePriorityIteration(getNodeLoop().getPriorityDelayNanos());
-        }
         if (getNodeLoop().getLoadControl().getQueue().hasRunnableWrites()) {
             scheduleIteration();
         }

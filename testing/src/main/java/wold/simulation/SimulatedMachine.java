@@ -38,7 +38,7 @@ public final class SimulatedMachine {
     /** While positive, the CPU is starved: each iteration of a loop takes up to this long. */
     public long maxIterationNanos;
 
-    /** If positive, the loops run once in this period, and otherwise only for the priority path. */
+    /** If positive, the loops run only once in this period. */
     public long periodNanos;
 
     /** The CPU time of a step of the commit protocol, such as a vote or a decision. At 0, work takes no time. */

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * The one rule that trades latency for CPU time: the period of a node's {@link Cycle} doubles while the node's work exceeds
- * its budget, and halves while the work is below half of it. Halving the period at most doubles the work, so a steady load
+ * its budget, and halves while the work is below {@link #HALVING_SHARE} of it. Halving the period at most doubles the work, so a steady load
  * has a steady period. Work is counted and not timed, so other processes and uncompiled code do not lengthen the period
  * (journal/one-cycle.md).
  */
@@ -17,6 +17,9 @@ final class CyclePeriod {
 
     /** Half of this period is 0: each event starts an iteration. */
     static final long MIN_NANOS = MAX_NANOS / 32;
+
+    /** The margin below one half absorbs the variation between two intervals. */
+    private static final double HALVING_SHARE = 0.4;
 
     // Each of these rates alone uses the whole budget of one loop.
     private static final double ITERATIONS_PER_SECOND = 10_000;
@@ -57,7 +60,7 @@ final class CyclePeriod {
         long oldNanos = nanos;
         if (workSeconds > budgetSeconds) {
             nanos = Math.clamp(2 * oldNanos, MIN_NANOS, MAX_NANOS);
-        } else if (workSeconds < budgetSeconds / 2) {
+        } else if (workSeconds < budgetSeconds * HALVING_SHARE) {
             nanos = oldNanos > MIN_NANOS ? oldNanos / 2 : 0;
         }
     }

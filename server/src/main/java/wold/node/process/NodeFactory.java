@@ -31,7 +31,6 @@ import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.Topology;
 import wold.runtime.LoopContext;
-import wold.runtime.PriorityTask;
 import wold.runtime.StorageException;
 import wold.storage.FileStorage;
 import wold.storage.environment.ClusterIdFile;
@@ -140,16 +139,9 @@ final class NodeFactory {
                     config.dataDirectory(),
                     config.getMarkerFile(),
                     encryption,
-                    cycle::getSyncTimeoutNanos,
+                    logExecutor -> new SyncPacer(logExecutor, cycle),
                     errorHandler);
             ClusterIdFile.checkClusterId(storage.disk(), config.cluster().clusterId());
-            // Any priority task ends the pause between two syncs.
-            var pauseEnd = new PriorityTask(() -> {});
-            cycle.syncStep.addListener(() -> {
-                if (cycle.getSyncTimeoutNanos() > FileStorage.MIN_SYNC_INTERVAL_NANOS) {
-                    storage.logExecutor().execute(pauseEnd);
-                }
-            });
             var witnessFile = WitnessFile.openWitness(
                     config.getWitnessFile(),
                     config.getFormat2WitnessFile(),

@@ -139,8 +139,6 @@ final class ShadowNode implements Network, AutoCloseable {
                 }
             }
             loop.components.flush();
-            // A real loop asks before each wait, and the answer differs once it leads.
-            loop.components.getPriorityDelayNanos();
         }
     }
 

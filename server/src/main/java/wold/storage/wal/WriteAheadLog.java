@@ -9,7 +9,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.codec.ByteWriter;
 import wold.runtime.OffHeapBlock;
-import wold.runtime.PriorityTask;
 import wold.storage.environment.StorageContext;
 import wold.storage.format.FrameHeader;
 
@@ -78,11 +77,6 @@ public final class WriteAheadLog {
             queue.add(batch);
         }
         startIfIdle();
-    }
-
-    /** Ends the pause that the log executor makes between two syncs. */
-    public void endPause() {
-        context.environment().logExecutor().execute(new PriorityTask(() -> {}));
     }
 
     /** Writes a frame after all earlier batches. */

@@ -13,7 +13,7 @@ class StartupReserveTest {
     @Test
     void holdsSpaceUntilAStartFindsTheDiskFull(@TempDir Path root) {
         StorageEnvironment environment = FileStorage.createEnvironment(
-                root, root.resolve("marker"), EncryptionSettings.PLAINTEXT, () -> 0, (_, _) -> {});
+                root, root.resolve("marker"), EncryptionSettings.PLAINTEXT, executor -> executor, (_, _) -> {});
         environment.shutdown().run();
         environment.disk().close();
 
