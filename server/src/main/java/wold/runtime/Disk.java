@@ -54,6 +54,9 @@ public interface Disk extends AutoCloseable {
         /** Fills the remaining bytes of {@code target}, all of which lie inside the file, and advances it. */
         void read(ByteBuffer target, long offset);
 
+        /** Starts to bring a range into the page cache, without waiting for it or reporting an error. */
+        default void prefetchRange(long offset, int length) {}
+
         /** Writes the remaining bytes of {@code source}, extending the file if needed, and advances it. */
         void write(ByteBuffer source, long offset);
 

@@ -129,6 +129,7 @@ final class RowLoader {
 
     /** Runs on a read thread, and skips the loads for which {@link #readBytes} has no room. */
     private List<QueuedLoad> readBatch(List<QueuedLoad> batch) {
+        prefetchBatch(batch);
         for (int index = 0; index < batch.size() && readBytes.get() < MAX_HELD_BYTES; index++) {
             QueuedLoad queued = batch.get(index);
             int loadBytes = 0;
@@ -145,6 +146,21 @@ final class RowLoader {
         return batch;
     }
 
+    /** Overlapping disk reads share interrupts and wake-ups, so each takes a third of the CPU (journal/cache-misses.md). */
+    private void prefetchBatch(List<QueuedLoad> batch) {
+        List<byte[]> keys = new ArrayList<>();
+        for (QueuedLoad queued : batch) {
+            for (LoadedRow row : queued.load.rows()) {
+                if (row.value == ShardStore.NOT_CACHED) {
+                    keys.add(EngineLayout.prependPrefix(queued.load.prefix(), row.key));
+                }
+            }
+        }
+        if (keys.size() > 1) {
+            keys.forEach(rows.engine::prefetchValue);
+        }
+    }
+
     private void completeBatch(List<QueuedLoad> batch) {
         batchStartNanos.removeFirst();
         for (QueuedLoad queued : batch.reversed()) {
@@ -154,6 +170,8 @@ final class RowLoader {
                 // A checkpoint may pass before the next submission, so that one copies the values again.
                 queued.load.rows().forEach(row -> row.value = null);
                 pendingLoads.addFirst(queued);
+            } else {
+                queued.load.rows().forEach(row -> queued.load.store().queuePrefetch(row.key));
             }
         }
         for (QueuedLoad queued : batch) {

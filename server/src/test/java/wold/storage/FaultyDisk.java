@@ -1,6 +1,7 @@
 package wold.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ final class FaultyDisk implements Disk {
     StorageException.Kind syncFailureKind = StorageException.Kind.FULL;
     long sequentialRowReadCount;
     long readCount;
+    long prefetchedReadCount;
     long syncCount;
     long maxOpenFileCount = Long.MAX_VALUE;
 
@@ -42,6 +44,7 @@ final class FaultyDisk implements Disk {
 
     long deallocatedBytes;
     final Set<String> unsyncedNames = new HashSet<>();
+    private final List<String> prefetchedRanges = new ArrayList<>();
     private final Map<String, Long> allocatedBytesByName = new HashMap<>();
 
     FaultyDisk(Disk delegate) {
@@ -82,8 +85,15 @@ final class FaultyDisk implements Disk {
             public void read(ByteBuffer target, long offset) {
                 failIf(name.startsWith(unreadablePrefix), readFailureKind);
                 readCount++;
+                prefetchedReadCount += prefetchedRanges.remove(name + ":" + offset + "+" + target.remaining()) ? 1 : 0;
                 onRead.run();
                 file.read(target, offset);
+            }
+
+            @Override
+            public void prefetchRange(long offset, int length) {
+                prefetchedRanges.add(name + ":" + offset + "+" + length);
+                file.prefetchRange(offset, length);
             }
 
             @Override

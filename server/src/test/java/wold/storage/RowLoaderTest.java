@@ -2,10 +2,12 @@ package wold.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +56,28 @@ class RowLoaderTest {
             node.runUntil(() -> loadedCounts.size() == 8);
             assertThat(loadedCounts).containsOnly(11L);
             assertThat(node.getLoop(0).getLoadDelayNanos()).isZero();
+        }
+    }
+
+    @Test
+    void startsTheDiskReadsOfABatchBeforeItWaitsForOne(@TempDir Path directory) {
+        IntFunction<byte[]> createKey =
+                index -> ByteBuffer.allocate(12).putInt(2).putInt(index * 7919).array();
+        try (var node = new StorageTestNode(directory, 1)) {
+            IntStream.range(0, 1000).forEach(index -> node.getStore(0).put(createKey.apply(index), new byte[100]));
+            node.completeCheckpoint();
+        }
+        try (var node = new StorageTestNode(directory, 2)) {
+            var loaded = new AtomicBoolean();
+            node.getStore(0)
+                    .load(
+                            IntStream.range(0, 20)
+                                    .mapToObj(index -> createKey.apply(50 * index))
+                                    .toList(),
+                            () -> loaded.set(true));
+            node.runUntil(loaded::get);
+
+            assertThat(node.disk.prefetchedReadCount).isEqualTo(20);
         }
     }
 

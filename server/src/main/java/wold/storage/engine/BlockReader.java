@@ -9,6 +9,8 @@ import wold.crypto.RecordCipher;
 
 /** Finds and reads the blocks of a sorted file. Its buffers are reused from file to file. One thread at a time calls it. */
 final class BlockReader {
+    private static final int MAX_PREFETCHED_PAGE_COUNT = 16;
+
     final Block block = new Block();
 
     private final IndexCache indexCache;
@@ -51,13 +53,9 @@ final class BlockReader {
             readBlock(file, section < 0 ? 0 : getBlockCount() - 1);
             return;
         }
-        byte[][] boundaryKeys = file.footer.boundaryKeys();
-        int prefixBytes = countSharedBytes(boundaryKeys[section], boundaryKeys[section + 1]);
-        long firstWord = FileFormat.readKeyWord(key, prefixBytes, key.length);
-        long secondWord = FileFormat.readKeyWord(key, prefixBytes + Long.BYTES, key.length);
-        int low = findLastEntry(firstWord, secondWord, false);
+        int low = findLastEntry(file, key, false);
         // Only their first keys can order the blocks whose entries equal the key's 16 bytes.
-        for (int high = findLastEntry(firstWord, secondWord, true); low < high; ) {
+        for (int high = findLastEntry(file, key, true); low < high; ) {
             int middle = (low + high + 1) >>> 1;
             readBlock(file, middle);
             if (block.compareKey(0, key) <= 0) {
@@ -67,6 +65,16 @@ final class BlockReader {
             }
         }
         readBlock(file, low);
+    }
+
+    /** Starts the read of the block that most likely holds {@code key}, which is within {@code section}. A large row is not worth the risk. */
+    void prefetchBlock(SortedFile file, int section, byte[] key) {
+        openSection(file, section);
+        int index = findLastEntry(file, key, true);
+        int length = getBlockEnd(index) - getBlockStart(index);
+        if (length <= MAX_PREFETCHED_PAGE_COUNT * format.pageBytes) {
+            file.file.prefetchRange(file.footer.sectionOffsets()[section] + getBlockStart(index), length);
+        }
     }
 
     /** Reads the block that holds the byte at {@code offset}, or else the block before that byte. */
@@ -123,8 +131,12 @@ final class BlockReader {
         return true;
     }
 
-    /** Returns the last block whose entry is below the two words, or equal with {@code includesEqual}; else 0. */
-    private int findLastEntry(long firstWord, long secondWord, boolean includesEqual) {
+    /** Returns the last block of the open section whose entry is below {@code key}, or equal with {@code includesEqual}; else 0. */
+    private int findLastEntry(SortedFile file, byte[] key, boolean includesEqual) {
+        byte[][] boundaryKeys = file.footer.boundaryKeys();
+        int prefixBytes = countSharedBytes(boundaryKeys[sectionIndex], boundaryKeys[sectionIndex + 1]);
+        long firstWord = FileFormat.readKeyWord(key, prefixBytes, key.length);
+        long secondWord = FileFormat.readKeyWord(key, prefixBytes + Long.BYTES, key.length);
         int low = 0;
         for (int high = getBlockCount() - 1; low < high; ) {
             int middle = (low + high + 1) >>> 1;

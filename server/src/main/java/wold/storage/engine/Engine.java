@@ -144,6 +144,11 @@ public final class Engine implements AutoCloseable {
         return reader.readValue(partitions.get(getPartitionIndex(key)), key);
     }
 
+    /** Starts the disk read that {@link #readValue} will probably need. */
+    public void prefetchValue(byte[] key) {
+        reader.prefetchValue(partitions.get(getPartitionIndex(key)), key);
+    }
+
     /** Opens a cursor over the rows as they are now. {@code range} lies in one shard. */
     public RowCursor openCursor(KeyRange range, boolean descending) {
         if (SeriesFiles.isSeriesKey(range.start())) {

@@ -35,6 +35,21 @@ final class EngineReader {
         return value;
     }
 
+    void prefetchValue(Partition partition, byte[] key) {
+        long hash = directory.format.hashKey(key, 0, key.length);
+        try (Partition.Version version = partition.pinVersion()) {
+            for (LiveFile live : version.files.reversed()) {
+                int section = findCandidateSection(live, key, hash);
+                if (section >= 0) {
+                    BlockReader reader = acquireReader();
+                    reader.prefetchBlock(live.file(), section, key);
+                    releaseReader(reader);
+                    return;
+                }
+            }
+        }
+    }
+
     RowCursor openCursor(Partition partition, KeyRange range, boolean descending) {
         Partition.Version version = partition.pinVersion();
         List<KeyRange> parts = version.excludeEmptyRanges(range);
@@ -115,13 +130,9 @@ final class EngineReader {
     LiveFile findNewestFile(List<LiveFile> files, BlockReader reader, byte[] key) {
         long hash = directory.format.hashKey(key, 0, key.length);
         for (int i = files.size() - 1; i >= 0; i--) {
-            SortedFile file = files.get(i).file();
-            int section = file.findSection(key);
-            if (section >= 0
-                    && section < file.getSectionCount()
-                    && !files.get(i).isMerged(key)
-                    && directory.indexCache.mayContain(file, section, hash)) {
-                reader.seekBlock(file, section, key);
+            int section = findCandidateSection(files.get(i), key, hash);
+            if (section >= 0) {
+                reader.seekBlock(files.get(i).file(), section, key);
                 Block block = reader.block;
                 int rowIndex = block.findLowerBound(key);
                 if (rowIndex < block.getRowCount() && block.compareKey(rowIndex, key) == 0) {
@@ -130,6 +141,18 @@ final class EngineReader {
             }
         }
         return null;
+    }
+
+    /** Returns the section of {@code live} that may hold {@code key}, or -1. */
+    private int findCandidateSection(LiveFile live, byte[] key, long hash) {
+        SortedFile file = live.file();
+        int section = file.findSection(key);
+        return section >= 0
+                        && section < file.getSectionCount()
+                        && !live.isMerged(key)
+                        && directory.indexCache.mayContain(file, section, hash)
+                ? section
+                : -1;
     }
 
     boolean mayOverlap(SortedFile file, KeyRange range) {

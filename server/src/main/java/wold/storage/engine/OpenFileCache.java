@@ -55,6 +55,11 @@ final class OpenFileCache {
         }
 
         @Override
+        public void prefetchRange(long offset, int length) {
+            useHandle(file -> file.prefetchRange(offset, length));
+        }
+
+        @Override
         public void readUncached(ByteBuffer target, long offset) {
             useHandle(file -> file.readUncached(target, offset));
         }

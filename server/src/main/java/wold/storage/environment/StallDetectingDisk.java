@@ -133,6 +133,11 @@ public final class StallDetectingDisk implements Disk {
         }
 
         @Override
+        public void prefetchRange(long offset, int length) {
+            runOperation(() -> file.prefetchRange(offset, length));
+        }
+
+        @Override
         public void write(ByteBuffer source, long offset) {
             runOperation(() -> file.write(source, offset));
         }

@@ -49,6 +49,11 @@ final class ChannelFile implements Disk.File {
     }
 
     @Override
+    public void prefetchRange(long offset, int length) {
+        ReadAhead.startRead(channel, offset, length);
+    }
+
+    @Override
     public void readUncached(ByteBuffer target, long offset) {
         if (!isAligned(target, offset)) {
             read(target, offset);
