@@ -45,12 +45,20 @@ public record ClusterUpgrade(ClusterStatus status) {
 
     /** Throws if a node of this release could not connect to the running ones. */
     public static void requireSupportedVersion(ClusterStatus status) {
-        int activeVersion = new ClusterUpgrade(status).getHighest(NodeVersions::activeVersion);
-        if (activeVersion > 0 && activeVersion < Versions.SUPPORTED.min()) {
-            throw new CommandException(
-                    "restarting nothing, because the cluster has version %d, and wold %s runs beside other releases only at version %d. First run `wold cluster finalize`"
-                            .formatted(activeVersion, Versions.RELEASE, Versions.SUPPORTED.min()));
-        }
+        new ClusterUpgrade(status).describeUnsupportedVersion().ifPresent(text -> {
+            throw new CommandException("restarting nothing. " + text);
+        });
+    }
+
+    /** A node of this release reports the lowest supported version even if its peers refuse it. */
+    private Optional<String> describeUnsupportedVersion() {
+        return status.streamUnremovedNodes()
+                .flatMap(view -> view.findVersions().stream())
+                .map(NodeVersions::activeVersion)
+                .filter(version -> version < Versions.SUPPORTED.min())
+                .findFirst()
+                .map(version -> "Cluster version: %d, but wold %s needs version %d. First run the previous release on every node, and `wold cluster finalize`."
+                        .formatted(version, Versions.RELEASE, Versions.SUPPORTED.min()));
     }
 
     /** The cluster refuses until a node that has just started has reported its release. */
@@ -87,7 +95,7 @@ public record ClusterUpgrade(ClusterStatus status) {
                     : " An upgrade to version " + maxVersion
                             + " is in progress; nodes that are older or do not answer: " + olderCount + ".";
         }
-        return activeVersion == 0 ? Optional.empty() : Optional.of(text);
+        return activeVersion == 0 ? Optional.empty() : Optional.of(describeUnsupportedVersion().orElse(text));
     }
 
     private int getHighest(ToIntFunction<NodeVersions> getVersion) {
