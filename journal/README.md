@@ -61,6 +61,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [raft-core](raft-core.md): Our own Raft core for all shards of a node.
 - [pinned-quorums](pinned-quorums.md): The survivors of an outage vouch for each other, so a reboot no longer waits for the absent site.
 - [rolling-upgrades](rolling-upgrades.md): A cluster version that is finalized in two phases, and settings in the cluster map.
+- [control-plane-codecs](control-plane-codecs.md): Why Protocol Buffers do not replace the codecs of the cluster map.
 - [upgrade-rollback](upgrade-rollback.md): A rollback assigns a new cluster id, which replaces the inference of rollbacks.
 - [background-work](background-work.md): Large pages, backups and catch-up yield to writes.
 - [catch-up](catch-up.md): Log entries for an absent replica spill to a ring file.

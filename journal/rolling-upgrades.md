@@ -17,6 +17,19 @@ finalized the cluster by connecting. The handshake now has the release's range a
 
 **Not tested.** The simulator runs one release. Refusals between peers with a finalized version have unit tests only.
 
+## Data from before cluster version 5
+
+0.6.0 has no code for version 4, and must still open its data after a stop of all nodes.
+
+| option | result |
+| --- | --- |
+| Start at version 4, and finalize automatically | Keeps every branch of version 4, and its double debit for those seconds |
+| Require 0.5.0 as an intermediate step | Simple, but stored data would no longer open |
+| Decode an earlier map as version 5 | Chosen. The second phase only proves that no node lacks the version, and the handshake already proves that: 0.6.0 connects to no node at version 4 |
+
+A node cannot tell a stop of all nodes from a mistaken rolling upgrade, so it starts, is refused by its peers, and says what to do. With real processes, 0.5.0 then started again on that disk, and the upgrade completed.
+`cluster status` first reported version 5 in that state, because it took the highest of the nodes' versions.
+
 ## Settings
 
 Each node read `leader_sites`, `replacement_delay_seconds` and `client_timeout_millis` from its own file, so a new controller could change the cluster's behavior.

@@ -57,8 +57,9 @@ public record ClusterUpgrade(ClusterStatus status) {
                 .map(NodeVersions::activeVersion)
                 .filter(version -> version < Versions.SUPPORTED.min())
                 .findFirst()
-                .map(version -> "Cluster version: %d, but wold %s needs version %d. First run the previous release on every node, and `wold cluster finalize`."
-                        .formatted(version, Versions.RELEASE, Versions.SUPPORTED.min()));
+                .map(version ->
+                        "Cluster version: %d, but wold %s needs version %d. First run the previous release on every node, and `wold cluster finalize`."
+                                .formatted(version, Versions.RELEASE, Versions.SUPPORTED.min()));
     }
 
     /** The cluster refuses until a node that has just started has reported its release. */
@@ -95,7 +96,9 @@ public record ClusterUpgrade(ClusterStatus status) {
                     : " An upgrade to version " + maxVersion
                             + " is in progress; nodes that are older or do not answer: " + olderCount + ".";
         }
-        return activeVersion == 0 ? Optional.empty() : Optional.of(describeUnsupportedVersion().orElse(text));
+        return activeVersion == 0
+                ? Optional.empty()
+                : Optional.of(describeUnsupportedVersion().orElse(text));
     }
 
     private int getHighest(ToIntFunction<NodeVersions> getVersion) {

@@ -19,7 +19,8 @@ class ClusterUpgradeTest {
     void refusesARollingUpgradeFromVersion4AlsoAfterOneNodeWasUpgraded() {
         ClusterStatus status = createStatus(UPGRADED, new NodeVersions("0.5.0", 5, 4, 4, null));
 
-        assertThatThrownBy(() -> ClusterUpgrade.requireSupportedVersion(status)).hasMessageContainingAll("Cluster version: 4", "wold cluster finalize");
+        assertThatThrownBy(() -> ClusterUpgrade.requireSupportedVersion(status))
+                .hasMessageContainingAll("Cluster version: 4", "wold cluster finalize");
         assertThat(new ClusterUpgrade(status).describeVersion().orElseThrow()).startsWith("Cluster version: 4");
     }
 
@@ -28,7 +29,8 @@ class ClusterUpgradeTest {
         ClusterStatus status = createStatus(UPGRADED, new NodeVersions("0.5.0", 5, 5, 5, null));
 
         assertThatCode(() -> ClusterUpgrade.requireSupportedVersion(status)).doesNotThrowAnyException();
-        assertThat(new ClusterUpgrade(status).describeVersion().orElseThrow()).startsWith("Cluster version: 5. An upgrade to version 6");
+        assertThat(new ClusterUpgrade(status).describeVersion().orElseThrow())
+                .startsWith("Cluster version: 5. An upgrade to version 6");
     }
 
     private static ClusterStatus createStatus(NodeVersions first, NodeVersions second) {
@@ -36,9 +38,11 @@ class ClusterUpgradeTest {
     }
 
     private static ClusterStatus.NodeView createView(int nodeId, NodeVersions versions) {
-        NodeReport report = OperatorApi.MAPPER.readerFor(NodeReport.class)
+        NodeReport report = OperatorApi.MAPPER
+                .readerFor(NodeReport.class)
                 .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
                 .readValue(OperatorApi.MAPPER.writeValueAsString(Map.of("Versions", versions)));
-        return new ClusterStatus.NodeView(new ClusterFile.Node(nodeId, "n" + nodeId, "a", "http://127.0.0.1:1", null, null, false), report, "");
+        return new ClusterStatus.NodeView(
+                new ClusterFile.Node(nodeId, "n" + nodeId, "a", "http://127.0.0.1:1", null, null, false), report, "");
     }
 }
