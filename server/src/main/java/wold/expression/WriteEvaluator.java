@@ -92,7 +92,14 @@ public final class WriteEvaluator {
             // The condition exceeds the work limit, which hides the update.
             return false;
         }
-        return new Idempotency(evaluator.reader).isSafeUpdate();
+        return new Idempotency(evaluator.reader).isSafeUpdate() || evaluator.incrementsCheckedVersion(program);
+    }
+
+    private boolean incrementsCheckedVersion(byte[] program) {
+        reader.open(program, null);
+        reader.skipValue();
+        return WritePrograms.hasFlag(program, WritePrograms.HAS_CONDITION)
+                && new VersionCheck(reader).incrementsCheckedVersion();
     }
 
     /** Returns whether the condition of a put is attribute_not_exists, or a conjunction that starts with it. */

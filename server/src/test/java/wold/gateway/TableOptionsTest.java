@@ -3,6 +3,7 @@ package wold.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.gateway.GatewayFixture.parseJson;
 
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,44 @@ class TableOptionsTest {
         fixture.invocationId = null;
         fixture.call("UpdateTable", "{'TableName':'orders','IdempotencyRequired':false}");
         assertThat(isRefused("UpdateItem", update)).isFalse();
+    }
+
+    /** The first two are those of PynamoDB, whose release 5 sends no invocation id. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | v = :old                                   | SET a = a + :old ADD v :one
+            true  | attribute_not_exists(v)                    | SET v = :one ADD a :old
+            true  | (size(a) BETWEEN :one AND :old) AND :old = v | SET v = v + :one, l = list_append(l, l)
+            true  | v = :old AND (NOT a IN (:one, b.c[0]) OR begins_with(a, b)) | SET v = :next ADD a :one
+            false | v = :old                                   | ADD a :one
+            false | v = :old                                   | SET v = :old ADD a :one
+            false | v = :old                                   | SET v = a + :one
+            false | v = :old                                   | SET v = v - :one
+            false | v = :old                                   | ADD v :old
+            false | v = :old                                   | ADD m.v :one
+            false | v = a                                      | ADD v :one
+            false | v.a = :old                                 | ADD v :one
+            false | size(v) = :old                             | ADD v :one
+            false | v >= :old                                  | ADD v :one
+            false | v = :old OR v = :next                      | ADD v :one
+            false | NOT (v = :old AND a = :old)                | ADD v :one
+            false | attribute_exists(v)                        | ADD v :one
+            false | attribute_not_exists(v)                    | SET v = :old ADD a :one
+            """)
+    void acceptsAnUpdateWithoutAnIdThatChecksAndIncrementsAVersion(
+            boolean isSafe, String condition, String expression) {
+        createOrdersTable();
+        String values = Map.of(":one", 1, ":old", 7, ":next", 8).entrySet().stream()
+                .filter(value -> (condition + expression).contains(value.getKey()))
+                .map(value -> "'%s':{'N':'%d'}".formatted(value.getKey(), value.getValue()))
+                .collect(Collectors.joining(","));
+        String update = """
+                {'TableName':'orders','Key':{'k':{'S':'a'}},'UpdateExpression':'%s',
+                 'ConditionExpression':'attribute_exists(k) AND (%s)','ExpressionAttributeValues':{%s}}""".formatted(expression, condition, values);
+
+        assertThat(isRefused("UpdateItem", update)).isEqualTo(!isSafe);
+        assertThat(isRefused("TransactWriteItems", "{'TransactItems':[{'Update':" + update + "}]}"))
+                .isEqualTo(!isSafe);
     }
 
     private String createOrdersTable() {
