@@ -21,7 +21,8 @@ final class HalfCloseSslHandler extends SslHandler {
 
     /** {@code sslContext} must have the provider {@code OPENSSL}. */
     HalfCloseSslHandler(SslContext sslContext, ByteBufAllocator allocator) {
-        super(sslContext.newEngine(allocator));
+        // An engine from newEngine would decrypt only one record for each call, as the JDK's does.
+        super(sslContext.newHandler(allocator).engine());
         RECEIVED_SHUTDOWN.set((ReferenceCountedOpenSslEngine) engine(), true);
     }
 
