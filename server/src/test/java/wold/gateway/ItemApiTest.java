@@ -57,6 +57,10 @@ class ItemApiTest {
             PutItem | {'TableName':'accounts','Item':{'a':{'S':'','N':'1'}}} | ValidationException | more than one
             PutItem | {'TableName':'accounts','Item':{'a':{'NULL':false}}} | ValidationException | value of true
             PutItem | {'TableName':'accounts','Item':$K} {} | SerializationException | after the request
+            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':$K}},{'Update':{'TableName':'accounts','Key':$K}}]} | ValidationException | Value null at 'transactItems.2.member.update.updateExpression'
+            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts'}}]} | ValidationException | Value null at 'transactItems.1.member.put.item'
+            TransactWriteItems | {'TransactItems':[{'Delete':{'Key':$K}}]} | ValidationException | Value null at 'transactItems.1.member.delete.tableName'
+            TransactWriteItems | {'TransactItems':[{'ConditionCheck':{'TableName':'accounts','Key':$K}}]} | ValidationException | Value null at 'transactItems.1.member.conditionCheck.conditionExpression'
             PutItem | [] | SerializationException | expected an object
             GetItem | {'TableName':'events','Key':$K} | ValidationException | does not match the schema
             Query | {'TableName':'events'} | ValidationException | KeyConditionExpression
@@ -69,10 +73,10 @@ class ItemApiTest {
             BatchWriteItem | {'RequestItems':{}} | ValidationException | at 'RequestItems'
             BatchWriteItem | {'RequestItems':{'accounts':[{'PutRequest':{'Item':$K}},{'DeleteRequest':{'Key':$K}}]}} | ValidationException | duplicates
             TransactWriteItems | {'TransactItems':[]} | ValidationException | greater than or equal to 1
-            TransactWriteItems | {'TransactItems':[{'Put':{},'Delete':{}}]} | ValidationException | only contain one
+            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':$K},'Delete':{}}]} | ValidationException | only contain one
             TransactWriteItems | {'TransactItems':[{'Update':{'TableName':'accounts','Key':$K}}]} | ValidationException | updateExpression
             TransactWriteItems | {'TransactItems':[{'Delete':{'TableName':'events','Key':$K}}]} | TransactionCanceledException | [ValidationError]
-            TransactWriteItems | {'TransactItems':[{'Put':{}}],'ClientRequestToken':''} | ValidationException | at 'clientRequestToken'
+            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':$K}}],'ClientRequestToken':''} | ValidationException | at 'clientRequestToken'
             ExecuteStatement | {} | UnknownOperationException | ExecuteStatement
             """)
     void refusesInvalidRequestAndNamesTheCause(String operation, String body, String type, String cause) {

@@ -51,7 +51,7 @@ class ValidationOrderTest {
             TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'absent','Item':$K}},{'Put':{'TableName':'accounts','Item':$K}}]} | Table: absent not found
             TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':$K,'ReturnValuesOnConditionCheckFailure':'X'}}]} | at 'transactItems.1.member.put.return
             TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':{'member_id':{'S':'m'},'a':{'NS':[]}}}}]} | may not be empty
-            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':$K,'ConditionExpression':'a ='}},{'Delete':{'Key':{'a':$DEEP}}}]} | Invalid ConditionExpression
+            TransactWriteItems | {'TransactItems':[{'Put':{'TableName':'accounts','Item':$K,'ConditionExpression':'a ='}},{'Delete':{'TableName':'accounts','Key':{'a':$DEEP}}}]} | Invalid ConditionExpression
             TransactGetItems | {'TransactItems':[{'Get':{'TableName':'a!b','Key':$K}}]} | at 'transactItems.1.member.get.tableName'
             UpdateTimeToLive | {'TableName':'accounts','TimeToLiveSpecification':{}} | 2 validation errors
             GetItem | {'TableName':'absent','Key':$K,'ProjectionExpression':'a,a'} | Invalid ProjectionExpression

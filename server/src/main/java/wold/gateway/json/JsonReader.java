@@ -114,6 +114,13 @@ public final class JsonReader {
         }
     }
 
+    /** For a member of the nested object at {@code objectOffset}. */
+    public void addMissingMember(int objectOffset, String memberName) {
+        if (!violations.addMissingMember(objectOffset, memberName)) {
+            throw takeViolations();
+        }
+    }
+
     public void addMissingMember(String path) {
         addViolation(getPosition(), path, null, Violations.MEMBER_PREFIX + "not be null");
     }

@@ -3,6 +3,7 @@ package wold.gateway.json;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -25,7 +26,7 @@ public final class Violations {
 
     private final List<Violation> violations = new ArrayList<>();
 
-    /** If {@code path} is null, it is that of the token at {@code offset}. */
+    /** If {@code path} is null, it is that of the token at {@code offset}. If it starts with a dot, it continues that path. */
     private record Violation(
             int offset, @Nullable String path, @Nullable String value, String constraint) {}
 
@@ -59,6 +60,11 @@ public final class Violations {
         return violations.size() < MAX_VIOLATION_COUNT;
     }
 
+    /** {@code objectOffset} is that of the object that lacks the member. Returns false if no more violations fit. */
+    boolean addMissingMember(int objectOffset, String memberName) {
+        return addViolation(objectOffset, "." + decapitalizeName(memberName), null, MEMBER_PREFIX + "not be null");
+    }
+
     boolean isEmpty() {
         return violations.isEmpty();
     }
@@ -85,9 +91,9 @@ public final class Violations {
     private static Violation locateViolation(JsonParser parser, Violation violation) {
         String path = violation.path();
         boolean omitsValue = path == null && violation.value() == null;
-        if (path == null) {
+        if (path == null || path.startsWith(".")) {
             try {
-                path = findPath(parser, violation.offset(), omitsValue);
+                path = findPath(parser, violation.offset(), omitsValue) + Objects.requireNonNullElse(path, "");
             } catch (JacksonException _) {
                 // That parser has lower limits on the length of names and on nesting.
                 path = "byte " + violation.offset();

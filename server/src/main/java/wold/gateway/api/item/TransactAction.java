@@ -59,22 +59,23 @@ sealed interface TransactAction {
                     json,
                     "Invalid Request: TransactWriteRequest should contain Delete or Put or Update request",
                     "TransactItems can only contain one of Check, Put, Update or Delete",
-                    name -> {
-                        Parsed action = switch (name) {
-                            case "Put" -> new Parsed(WriteKind.PUT, Parameters.readAction(json, tables, PUT));
-                            case "Update" -> new Parsed(WriteKind.UPDATE, Parameters.readAction(json, tables, UPDATE));
-                            case "Delete" ->
-                                new Parsed(WriteKind.DELETE, Parameters.readAction(json, tables, DELETE_OR_CHECK));
-                            case "ConditionCheck" ->
-                                new Parsed(
-                                        WriteKind.CONDITION_CHECK,
-                                        Parameters.readAction(json, tables, DELETE_OR_CHECK));
-                            default -> throw json.createUnsupportedError();
-                        };
-                        if (action.kind() == WriteKind.UPDATE) {
-                            Parameters.require(action.parameters().update, "UpdateExpression");
-                        }
-                        return action;
+                    name -> switch (name) {
+                        case "Put" ->
+                            new Parsed(WriteKind.PUT, Parameters.readTransactionAction(json, tables, PUT, null));
+                        case "Update" ->
+                            new Parsed(
+                                    WriteKind.UPDATE,
+                                    Parameters.readTransactionAction(json, tables, UPDATE, Parameter.UPDATE));
+                        case "Delete" ->
+                            new Parsed(
+                                    WriteKind.DELETE,
+                                    Parameters.readTransactionAction(json, tables, DELETE_OR_CHECK, null));
+                        case "ConditionCheck" ->
+                            new Parsed(
+                                    WriteKind.CONDITION_CHECK,
+                                    Parameters.readTransactionAction(
+                                            json, tables, DELETE_OR_CHECK, Parameter.CONDITION));
+                        default -> throw json.createUnsupportedError();
                     });
         }
     }

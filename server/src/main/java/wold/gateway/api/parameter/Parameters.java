@@ -131,6 +131,26 @@ public final class Parameters {
         return readMembers(json, tables, allowed);
     }
 
+    /** Like {@link #readAction}, and records a violation for a missing table name, key, item or {@code requiredExpression}. */
+    public static Parameters readTransactionAction(
+            JsonReader json, Tables tables, Set<Parameter> allowed, @Nullable Parameter requiredExpression) {
+        int offset = json.findNextToken();
+        Parameters parameters = readMembers(json, tables, allowed);
+        for (Parameter required : REQUIRED_PARAMETERS) {
+            if (allowed.contains(required) && !parameters.isPresent(required)) {
+                json.addMissingMember(offset, required.getMemberName());
+            }
+        }
+        if (requiredExpression != null && !parameters.isPresent(requiredExpression)) {
+            json.addMissingMember(offset, requiredExpression.getMemberName());
+        }
+        return parameters;
+    }
+
+    private boolean isPresent(Parameter parameter) {
+        return (presentBits & (1L << parameter.ordinal())) != 0;
+    }
+
     /** With {@code tables}, it records the violations of the table's name. */
     private static Parameters readMembers(JsonReader json, @Nullable Tables tables, Set<Parameter> allowed) {
         json.beginObject();
@@ -207,7 +227,7 @@ public final class Parameters {
      */
     private void checkMembers(JsonReader json, Tables tables, Set<Parameter> allowed, List<String> memberOrder) {
         for (Parameter required : REQUIRED_PARAMETERS) {
-            if (allowed.contains(required) && (presentBits & (1L << required.ordinal())) == 0) {
+            if (allowed.contains(required) && !isPresent(required)) {
                 json.addMissingMember(required.getMemberName());
                 usesFallbackValidator = true;
             }
