@@ -651,3 +651,7 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [cut-off-node-answers-revoked-key](bugs/cut-off-node-answers-revoked-key.md): A node that was cut off reported to a revoked key.
 - [uncounted-resend-gets-400](bugs/uncounted-resend-gets-400.md): The resend of an applied write by .NET got status 400.
 - [idle-reader-omits-transactions](bugs/idle-reader-omits-transactions.md): `stream read --idle-seconds` exited without confirmed transactions.
+- [restored-flink-job-skips-quiet-shards](bugs/restored-flink-job-skips-quiet-shards.md): A restored Flink job skipped the records of quiet shards.
+- [versioned-update-refused](bugs/versioned-update-refused.md): PynamoDB 5 could not update a versioned item in a new table.
+- [missing-member-names-no-action](bugs/missing-member-names-no-action.md): The error for a transaction's missing member named no action.
+- [tls-decrypts-one-record](bugs/tls-decrypts-one-record.md): Client connections decrypted one TLS record for each call.

@@ -70,6 +70,8 @@ public interface Catalog {
     /** Finds a commit timestamp that no write from before this call exceeds, and that every write from after {@code onFenced} does. */
     void fenceTimestamps(LongConsumer onFenced, Consumer<MapStatus> onFailure);
 
+    void startStreamSegment(MapCommand.StartStreamSegment command, Consumer<MapStatus> callback);
+
     void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback);
 
     /** Returns the tables in name order. */

@@ -207,6 +207,11 @@ public final class MapCatalog implements Catalog {
     }
 
     @Override
+    public void startStreamSegment(MapCommand.StartStreamSegment command, Consumer<MapStatus> callback) {
+        sendCommand(command, callback);
+    }
+
+    @Override
     public void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback) {
         sendCommand(new MapCommand.SetStreamRetention(retentionSeconds), callback);
     }

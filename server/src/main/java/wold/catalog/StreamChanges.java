@@ -1,5 +1,7 @@
 package wold.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.metadata.ClusterMap;
 import wold.metadata.MapCommand;
+import wold.metadata.StreamSegment;
 import wold.metadata.Streams;
 
 /** The rules for changing streams, as functions of the map. */
@@ -56,6 +59,33 @@ public final class StreamChanges {
             streams = streams.withMinRetainedTimestamp(streams.computeRetainedTimestamp(nowTimestamp));
         }
         return map.withStreams(streams.withRetention(retentionSeconds));
+    }
+
+    public static ClusterMap startSegment(ClusterMap map, MapCommand.StartStreamSegment command, long wallMillis) {
+        StreamDefinition stream = map.streams().findStream(command.streamId()).orElse(null);
+        if (stream == null) {
+            return map;
+        }
+        List<StreamSegment> segments = new ArrayList<>(map.streams().listSegments(stream));
+        StreamSegment pending = segments.getLast().isPending() ? segments.removeLast() : null;
+        StreamSegment previous = segments.getLast();
+        if (previous.creationMillis() != command.previousMillis()) {
+            return map;
+        }
+        if (pending != null) {
+            segments.add(new StreamSegment(
+                    stream.id(),
+                    pending.creationMillis(),
+                    Math.max(command.startTimestamp(), previous.startTimestamp() + 1)));
+        } else if (command.startTimestamp() == StreamSegment.PENDING
+                && stream.state() == State.ENABLED
+                && segments.size() < StreamSegment.MAX_COUNT) {
+            segments.add(new StreamSegment(
+                    stream.id(), Math.max(wallMillis, previous.creationMillis() + 1), StreamSegment.PENDING));
+        } else {
+            return map;
+        }
+        return map.withStreams(map.streams().withSegments(stream.id(), segments));
     }
 
     /** Gives an undeleted table a new stream if its deletion has disabled one. */

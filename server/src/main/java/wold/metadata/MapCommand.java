@@ -37,6 +37,12 @@ public sealed interface MapCommand {
     record CompleteStream(int streamId, StreamDefinition.State state, StreamDefinition.Bounds bounds)
             implements MapCommand {}
 
+    /**
+     * Adds a pending segment after the one with {@code previousMillis}, or sets the start of that pending segment. Otherwise it changes
+     * nothing. It needs cluster version 6.
+     */
+    record StartStreamSegment(int streamId, long previousMillis, long startTimestamp) implements MapCommand {}
+
     record SetStreamRetention(int retentionSeconds) implements MapCommand {}
 
     /** A node has expired the stream records below {@code timestamp}. It needs cluster version 5. */

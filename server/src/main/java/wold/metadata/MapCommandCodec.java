@@ -52,7 +52,8 @@ public final class MapCommandCodec {
         COMPLETE_REPLACEMENTS,
         REOPEN_SPLITS,
         RECORD_STREAM_EXPIRY,
-        RECORD_REFUSAL
+        RECORD_REFUSAL,
+        START_STREAM_SEGMENT
     }
 
     private static final int SPLIT_FORMAT_VERSION = 5;
@@ -133,6 +134,12 @@ public final class MapCommandCodec {
                 writeEnum(writer, CommandType.COMPLETE_STREAM);
                 writeEnum(writer.writeVarint(complete.streamId()), complete.state());
                 Streams.writeBounds(writer, complete.bounds());
+            }
+            case MapCommand.StartStreamSegment start -> {
+                writeEnum(writer, CommandType.START_STREAM_SEGMENT);
+                writer.writeVarint(start.streamId())
+                        .writeVarint(start.previousMillis())
+                        .writeVarint(start.startTimestamp());
             }
             case MapCommand.SetStreamRetention retention -> {
                 writeEnum(writer, CommandType.SET_STREAM_RETENTION);
@@ -254,6 +261,8 @@ public final class MapCommandCodec {
                         reader.readVarint(),
                         reader.readEnum(StreamDefinition.State.values()),
                         Streams.readBounds(reader));
+            case START_STREAM_SEGMENT ->
+                new MapCommand.StartStreamSegment(reader.readVarint(), reader.readVarlong(), reader.readVarlong());
             case SET_STREAM_RETENTION -> new MapCommand.SetStreamRetention(reader.readVarint());
             case RECORD_STREAM_EXPIRY -> new MapCommand.RecordStreamExpiry(reader.readVarlong());
             case UPDATE_TABLE -> new MapCommand.UpdateTable(readString(reader), readUuid(reader), readUpdate(reader));

@@ -2,7 +2,9 @@ package wold.metadata;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -15,18 +17,26 @@ import wold.time.TimestampClock;
  * The cluster's streams, oldest first. They share one retention, since they share their files.
  *
  * @param minRetainedTimestamp records below it may have expired under an earlier retention or before a recovery. It is 0 before cluster version 5
+ * @param segments oldest first. It has none of a stream that has only its first, and none before cluster version 6
  */
 public record Streams(
-        int retentionSeconds, List<StreamDefinition> entries, ArchiveStatus archive, long minRetainedTimestamp) {
+        int retentionSeconds,
+        List<StreamDefinition> entries,
+        ArchiveStatus archive,
+        long minRetainedTimestamp,
+        List<StreamSegment> segments) {
     public static final int MIN_RETENTION_SECONDS = 60;
     public static final int MAX_RETENTION_SECONDS = 7 * 24 * 3600;
-    public static final Streams NONE = new Streams(24 * 3600, List.of(), ArchiveStatus.NONE, 0);
+    public static final Streams NONE = new Streams(24 * 3600, List.of(), ArchiveStatus.NONE, 0, List.of());
 
     /** The time that a consumer has for starting at the oldest records. It also covers the difference between the nodes' clocks. */
     private static final long RETENTION_MARGIN_MICROS = 30_000_000;
 
     /** Precedes {@code minRetainedTimestamp}, if that is set. No retention has this value. */
     private static final int MIN_RETAINED_TAG = 0;
+
+    /** Precedes {@code segments}, unless that is empty. No retention has this value. */
+    private static final int SEGMENTS_TAG = 1;
 
     /** Precedes a stream's state if it has a layout, which needs cluster version 5. No state has this ordinal. */
     private static final int LAYOUT_TAG = 0x7f;
@@ -56,7 +66,8 @@ public record Streams(
                         .sorted(Comparator.comparingInt(StreamDefinition::id))
                         .toList(),
                 archive,
-                minRetainedTimestamp);
+                minRetainedTimestamp,
+                segments);
     }
 
     /** Makes the splits after the first {@code dataShardCount} shards invisible in the streams from before cluster version 5. */
@@ -69,7 +80,8 @@ public record Streams(
                                 : stream)
                         .toList(),
                 archive,
-                minRetainedTimestamp);
+                minRetainedTimestamp,
+                segments);
     }
 
     /** Returns the timestamp below which records have expired. A recovery restarts the retention of all records. */
@@ -86,30 +98,60 @@ public record Streams(
 
     /** Records that the records below {@code timestamp} may have expired. */
     public Streams withMinRetainedTimestamp(long timestamp) {
-        return new Streams(retentionSeconds, entries, archive, Math.max(minRetainedTimestamp, timestamp));
+        return new Streams(retentionSeconds, entries, archive, Math.max(minRetainedTimestamp, timestamp), segments);
     }
 
     public Streams withRetention(int newRetentionSeconds) {
-        return new Streams(newRetentionSeconds, entries, archive, minRetainedTimestamp);
+        return new Streams(newRetentionSeconds, entries, archive, minRetainedTimestamp, segments);
     }
 
     public Streams withArchive(ArchiveStatus newArchive) {
-        return new Streams(retentionSeconds, entries, newArchive, minRetainedTimestamp);
+        return new Streams(retentionSeconds, entries, newArchive, minRetainedTimestamp, segments);
     }
 
-    /** Removes the disabled streams whose records have all expired. */
-    public Streams withoutExpired(long nowTimestamp) {
-        long expiryTimestamp = computeExpiryTimestamp(nowTimestamp);
+    /** Returns the unexpired segments of {@code stream}, oldest first. There is at least one, and only the last can be pending. */
+    public List<StreamSegment> listSegments(StreamDefinition stream) {
+        List<StreamSegment> stored = segments.stream()
+                .filter(segment -> segment.streamId() == stream.id())
+                .toList();
+        return stored.isEmpty() ? List.of(StreamSegment.createFirst(stream)) : stored;
+    }
+
+    public Streams withSegments(int streamId, List<StreamSegment> newSegments) {
         return new Streams(
                 retentionSeconds,
-                entries.stream()
-                        .filter(stream -> stream.bounds().lastTimestamp() >= expiryTimestamp)
-                        .toList(),
+                entries,
                 archive,
-                minRetainedTimestamp);
+                minRetainedTimestamp,
+                Stream.concat(segments.stream().filter(other -> other.streamId() != streamId), newSegments.stream())
+                        .toList());
+    }
+
+    /** Removes the disabled streams and the segments whose records have all expired. */
+    public Streams withoutExpired(long nowTimestamp) {
+        long expiryTimestamp = computeExpiryTimestamp(nowTimestamp);
+        List<StreamDefinition> keptStreams = entries.stream()
+                .filter(stream -> stream.bounds().lastTimestamp() >= expiryTimestamp)
+                .toList();
+        Map<Integer, Long> minStartByStreamId = segments.stream()
+                .filter(segment -> segment.startTimestamp() <= expiryTimestamp)
+                .collect(Collectors.toMap(StreamSegment::streamId, StreamSegment::startTimestamp, Math::max));
+        return new Streams(
+                retentionSeconds,
+                keptStreams,
+                archive,
+                minRetainedTimestamp,
+                segments.stream()
+                        .filter(segment ->
+                                segment.startTimestamp() >= minStartByStreamId.getOrDefault(segment.streamId(), 0L)
+                                        && keptStreams.stream().anyMatch(stream -> stream.id() == segment.streamId()))
+                        .toList());
     }
 
     void writeTo(ByteWriter writer) {
+        if (!segments.isEmpty()) {
+            ClusterMapCodec.writeList(writer.writeVarint(SEGMENTS_TAG), segments, StreamSegment::writeTo);
+        }
         if (minRetainedTimestamp != 0) {
             writer.writeVarint(MIN_RETAINED_TAG).writeVarint(minRetainedTimestamp);
         }
@@ -129,12 +171,18 @@ public record Streams(
 
     static Streams readFrom(ByteReader reader) {
         int firstValue = reader.readVarint();
+        List<StreamSegment> segments = List.of();
+        if (firstValue == SEGMENTS_TAG) {
+            segments = ClusterMapCodec.readList(reader, StreamSegment::readFrom);
+            firstValue = reader.readVarint();
+        }
         long minRetainedTimestamp = firstValue == MIN_RETAINED_TAG ? reader.readVarlong() : 0;
         return new Streams(
                 firstValue == MIN_RETAINED_TAG ? reader.readVarint() : firstValue,
                 ClusterMapCodec.readList(reader, Streams::readStream),
                 ArchiveStatus.readFrom(reader),
-                minRetainedTimestamp);
+                minRetainedTimestamp,
+                segments);
     }
 
     private static StreamDefinition readStream(ByteReader reader) {

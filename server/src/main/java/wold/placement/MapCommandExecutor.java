@@ -22,6 +22,9 @@ record MapCommandExecutor(
             case MapCommand.RecordCall _ -> Outcome.accept(map);
             case MapCommand.CreateTable create -> catalog.createTable(map, create.definition(), create.streamView());
             case MapCommand.CompleteStream complete -> Outcome.accept(StreamChanges.completeTransition(map, complete));
+            case MapCommand.StartStreamSegment start ->
+                Outcome.accept(StreamChanges.startSegment(
+                        map, start, context.loop().clock().getWallMillis()));
             case MapCommand.SetStreamRetention retention ->
                 Outcome.accept(StreamChanges.setRetention(map, retention.retentionSeconds(), getTimestamp.getAsLong()));
             case MapCommand.RecordStreamExpiry expiry ->

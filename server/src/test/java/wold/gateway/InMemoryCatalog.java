@@ -240,6 +240,11 @@ final class InMemoryCatalog implements Catalog {
     }
 
     @Override
+    public void startStreamSegment(MapCommand.StartStreamSegment command, Consumer<MapStatus> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback) {
         throw new UnsupportedOperationException();
     }

@@ -40,6 +40,7 @@ class MapCommandCodecTest {
                 MapCommand.RecordCall.createRefusal("ValidationException"),
                 new MapCommand.CreateTable(table, StreamView.KEYS_ONLY),
                 new MapCommand.SetStreamRetention(60),
+                new MapCommand.StartStreamSegment(7, 1_700_000_000_000L, StreamSegment.PENDING),
                 new MapCommand.RecordStreamExpiry(1L << 52),
                 new MapCommand.CompleteStream(
                         7, StreamDefinition.State.DISABLING, new StreamDefinition.Bounds(1, 2, 3)),

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scheduler.SECOND;
 import static wold.simulation.SimulatedApi.getErrorType;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.simulation.Scenario;
 
 class ExpiredPositionTest {
-    @Test
-    void reportsTheGapToFlinkInGetRecords() {
+    /** The second is that of a job with the option aws.dynamodbstreams.client.user-agent-prefix. */
+    @ParameterizedTest
+    @ValueSource(strings = {FlinkJob.USER_AGENT, "payments aws-sdk-java/2.59.7 md/io#sync"})
+    void reportsTheGapToFlinkInGetRecords(String userAgent) {
         var scenario = new Scenario(1);
         var table = new StreamedTable(scenario);
         table.api.sendSuccessfulRequest("UpdateStreamRetention", "{'RetentionSeconds':60}");
@@ -21,8 +24,9 @@ class ExpiredPositionTest {
                         .requiredAt("/Records/0/dynamodb/SequenceNumber");
         scenario.scheduler.runFor(80 * SECOND);
 
+        table.userAgent = "aws-sdk-java/2.59.7 md/io#sync";
         assertThat(getErrorType(table.requestIterator(shard, type))).isEqualTo("TrimmedDataAccessException");
-        table.userAgent = "Apache Flink 1.20.0 (b1fe7b4) DynamoDb Streams Connector, aws-sdk-java/2.26.19";
+        table.userAgent = userAgent;
         assertThat(getErrorType(table.readPage(table.createIterator(shard, type), 1)))
                 .isEqualTo("TrimmedDataAccessException");
     }

@@ -1,10 +1,10 @@
 package wold.gateway.api.stream;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -15,6 +15,7 @@ import wold.gateway.json.JsonReader;
 import wold.item.ShardRanges;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
+import wold.metadata.StreamSegment;
 import wold.transaction.changelog.RecordPosition;
 
 /** DescribeStream. Without a Limit it lists all shards, because some consumers read only the first page. */
@@ -23,7 +24,15 @@ public final class DescribeStreamRequest implements Runnable {
         CHILD_SHARDS
     }
 
+    /** {@code endPosition} is null while the shard is open. */
+    private record ListedShard(
+            String id,
+            Optional<String> parentId,
+            long startTimestamp,
+            @Nullable RecordPosition endPosition) {}
+
     private final Call call;
+    private final boolean listsSegments;
     private final String arn;
     private final Predicate<StreamDefinition> isRequested;
     private String startShardId = "";
@@ -32,6 +41,7 @@ public final class DescribeStreamRequest implements Runnable {
 
     public DescribeStreamRequest(Call call) {
         this.call = call;
+        listsSegments = FlinkDetection.isFlink(call.getUserAgent());
         JsonReader json = call.getJson();
         String requestedArn = null;
         for (String name; (name = json.nextMember()) != null; ) {
@@ -113,43 +123,69 @@ public final class DescribeStreamRequest implements Runnable {
     }
 
     private void writeShards(JsonGenerator json, StreamDefinition stream) {
-        ShardRanges ranges = call.getContext().database().getRanges();
-        var parents = StreamShard.listLineage(stream.layout(), ranges);
-        Function<StreamShard, String> formatId = shard -> StreamNames.formatShardId(stream, shard.encodeNumber());
-        List<StreamShard> shards = parents.keySet().stream()
-                .filter(shard -> stream.state() != StreamDefinition.State.ENABLING
-                        && formatId.apply(shard).compareTo(startShardId) > 0)
-                .filter(shard -> requestedParentId == null
-                        || parents.getOrDefault(shard, Optional.empty())
-                                .map(formatId)
-                                .equals(Optional.of(requestedParentId)))
-                .sorted(Comparator.comparingInt(StreamShard::encodeNumber))
+        List<ListedShard> shards = listShards(stream).stream()
+                .filter(shard ->
+                        stream.state() != StreamDefinition.State.ENABLING && shard.id.compareTo(startShardId) > 0)
+                .filter(shard -> requestedParentId == null || shard.parentId.equals(Optional.of(requestedParentId)))
+                .sorted(Comparator.comparing(ListedShard::id))
                 .toList();
         json.writeArrayPropertyStart("Shards");
-        for (StreamShard shard : shards.subList(0, Math.min(limit, shards.size()))) {
-            json.writeStartObject().writeStringProperty("ShardId", formatId.apply(shard));
-            parents.getOrDefault(shard, Optional.empty())
-                    .ifPresent(parent -> json.writeStringProperty("ParentShardId", formatId.apply(parent)));
-            long startTimestamp = shard.findStartTimestamp(stream.layout(), ranges);
-            long endTimestamp = shard.findEndTimestamp(stream.layout(), ranges);
+        for (ListedShard shard : shards.subList(0, Math.min(limit, shards.size()))) {
+            json.writeStartObject().writeStringProperty("ShardId", shard.id);
+            shard.parentId.ifPresent(parentId -> json.writeStringProperty("ParentShardId", parentId));
             json.writeObjectPropertyStart("SequenceNumberRange")
                     .writeStringProperty(
                             "StartingSequenceNumber",
-                            StreamNames.formatSequenceNumber(new RecordPosition(startTimestamp, 0)));
-            if (endTimestamp != Long.MAX_VALUE) {
-                json.writeStringProperty(
-                        "EndingSequenceNumber", StreamNames.formatSequenceNumber(new RecordPosition(endTimestamp, 0)));
-            } else if (stream.state() == StreamDefinition.State.DISABLED) {
-                json.writeStringProperty(
-                        "EndingSequenceNumber",
-                        StreamNames.formatSequenceNumber(StreamNames.getEndingPosition(stream)));
+                            StreamNames.formatSequenceNumber(new RecordPosition(shard.startTimestamp, 0)));
+            if (shard.endPosition != null) {
+                json.writeStringProperty("EndingSequenceNumber", StreamNames.formatSequenceNumber(shard.endPosition));
             }
             json.writeEndObject().writeEndObject();
         }
         json.writeEndArray();
         if (shards.size() > limit) {
-            json.writeStringProperty("LastEvaluatedShardId", formatId.apply(shards.get(limit - 1)));
+            json.writeStringProperty("LastEvaluatedShardId", shards.get(limit - 1).id);
         }
+    }
+
+    /** Every split that has closed a stream shard precedes the second segment. */
+    private List<ListedShard> listShards(StreamDefinition stream) {
+        ShardRanges ranges = call.getContext().database().getRanges();
+        List<StreamSegment> segments = listsSegments
+                ? call.getContext().catalog().getStreams().listSegments(stream).stream()
+                        .filter(segment -> !segment.isPending())
+                        .toList()
+                : List.of(StreamSegment.createFirst(stream));
+        List<ListedShard> shards = new ArrayList<>();
+        StreamShard.listLineage(stream.layout(), ranges).forEach((shard, parent) -> {
+            long splitTimestamp = shard.findEndTimestamp(stream.layout(), ranges);
+            Optional<String> parentId = parent.filter(_ -> segments.getFirst().startTimestamp() == 0)
+                    .map(found -> StreamNames.formatShardId(segments.getFirst(), found.encodeNumber()));
+            for (int index = 0;
+                    index < segments.size() && segments.get(index).startTimestamp() < splitTimestamp;
+                    index++) {
+                long endTimestamp = index + 1 < segments.size()
+                        ? Math.min(splitTimestamp, segments.get(index + 1).startTimestamp())
+                        : splitTimestamp;
+                String id = StreamNames.formatShardId(segments.get(index), shard.encodeNumber());
+                shards.add(new ListedShard(
+                        id,
+                        parentId,
+                        Math.max(
+                                segments.get(index).startTimestamp(),
+                                shard.findStartTimestamp(stream.layout(), ranges)),
+                        findEndPosition(stream, endTimestamp)));
+                parentId = Optional.of(id);
+            }
+        });
+        return shards;
+    }
+
+    private static @Nullable RecordPosition findEndPosition(StreamDefinition stream, long endTimestamp) {
+        if (endTimestamp != Long.MAX_VALUE) {
+            return new RecordPosition(endTimestamp, 0);
+        }
+        return stream.state() == StreamDefinition.State.DISABLED ? StreamNames.getEndingPosition(stream) : null;
     }
 
     private static void writeTimestamp(JsonGenerator json, String name, long timestamp) {

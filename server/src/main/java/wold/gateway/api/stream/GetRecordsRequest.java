@@ -3,6 +3,7 @@ package wold.gateway.api.stream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.ApiException;
@@ -32,12 +33,14 @@ public final class GetRecordsRequest implements Runnable {
     private final Call call;
     private final List<Source> sources;
     private final boolean isBatch;
+    private final boolean isFlinkRequest;
     private final Map<Integer, RecordPage> pageByIndex = new TreeMap<>();
     private int limit = PageBuilder.MAX_RECORD_COUNT;
     private long responseBytes;
 
     public GetRecordsRequest(Call call) {
         this.call = call;
+        isFlinkRequest = FlinkDetection.isFlink(call.getUserAgent());
         JsonReader json = call.getJson();
         String text = null;
         List<String> texts = null;
@@ -93,9 +96,20 @@ public final class GetRecordsRequest implements Runnable {
         int maxBytes = Math.min(limit * READ_BYTES_PER_RECORD, MAX_RESPONSE_BYTES / sources.size());
         for (int index = 0; index < sources.size(); index++) {
             int pageIndex = index;
-            new ShardRead(streamCall, sources.get(index).iterator)
-                    .readPage(limit, maxBytes, page -> addPage(streamCall, pageIndex, page));
+            readPage(streamCall, sources.get(index), maxBytes, page -> addPage(streamCall, pageIndex, page));
         }
+    }
+
+    private void readPage(StreamCall streamCall, Source source, int maxBytes, Consumer<RecordPage> onPage) {
+        long segmentTimestamp = source.iterator.segmentTimestamp();
+        new ShardRead(streamCall, source.iterator)
+                .readPage(
+                        limit,
+                        maxBytes,
+                        isFlinkRequest || segmentTimestamp > 0
+                                ? page -> new SegmentRead(streamCall, source.stream, segmentTimestamp)
+                                        .limitPage(page, onPage)
+                                : onPage);
     }
 
     private void addPage(StreamCall streamCall, int index, RecordPage fullPage) {

@@ -21,12 +21,6 @@ public final class GetShardIteratorRequest implements Runnable {
     /** No node's timestamps lag those of another by this much. */
     private static final long MAX_TIMESTAMP_LEAD_MICROS = 60_000_000;
 
-    /**
-     * After TrimmedDataAccessException from this operation, Flink never reads the shard again. From GetRecords, it logs the gap and continues at the
-     * oldest record, so it gets the error there. The Kinesis adapter recovers only from this operation's, so no answer suits both.
-     */
-    private static final String FLINK_USER_AGENT = "DynamoDb Streams Connector";
-
     private enum Type {
         TRIM_HORIZON,
         LATEST,
@@ -40,6 +34,13 @@ public final class GetShardIteratorRequest implements Runnable {
     private final Call call;
     private final Type type;
     private final boolean isFlinkRequest;
+
+    /**
+     * After TrimmedDataAccessException from this operation, Flink never reads the shard again. From GetRecords, it logs the gap and continues at the
+     * oldest record, so it gets the error there. The Kinesis adapter recovers only from this operation's, so no answer suits both.
+     */
+    private final boolean defersExpiryError;
+
     private final StreamDefinition stream;
     private final ShardIterator iterator;
     private @Nullable String sequenceNumber;
@@ -48,7 +49,8 @@ public final class GetShardIteratorRequest implements Runnable {
 
     public GetShardIteratorRequest(Call call) {
         this.call = call;
-        isFlinkRequest = call.getUserAgent().contains(FLINK_USER_AGENT);
+        isFlinkRequest = FlinkDetection.isFlink(call.getUserAgent());
+        defersExpiryError = FlinkDetection.mayBeFlink(call.getUserAgent());
         JsonReader json = call.getJson();
         String arn = null;
         String shardId = null;
@@ -72,14 +74,16 @@ public final class GetShardIteratorRequest implements Runnable {
                 .findFirst()
                 .orElseThrow(GetShardIteratorRequest::createMissingStreamError);
         Database database = call.getContext().database();
-        int shard = StreamNames.parseShardId(stream, shardId);
+        StreamNames.ShardId id = StreamNames.parseShardId(stream, shardId);
+        var segmentStart = new RecordPosition(id.segmentTimestamp(), 0);
 
         iterator = new ShardIterator(
                 stream.id(),
                 stream.creationMillis(),
-                shard,
-                cursor,
-                database.getStreams().getTimestamp());
+                id.shard(),
+                new StreamCursor(cursor.position().max(segmentStart), cursor.skipsExpired(), cursor.minWallMillis()),
+                database.getStreams().getTimestamp(),
+                id.segmentTimestamp());
     }
 
     static ApiException createMissingStreamError() {
@@ -109,7 +113,8 @@ public final class GetShardIteratorRequest implements Runnable {
     }
 
     private void createIterator() {
-        var read = new ShardRead(new StreamCall(call), iterator);
+        var streamCall = new StreamCall(call);
+        var read = new ShardRead(streamCall, iterator);
         var splitPosition = new RecordPosition(
                 StreamShard.decodeNumber(iterator.shard())
                         .findEndTimestamp(
@@ -118,8 +123,13 @@ public final class GetShardIteratorRequest implements Runnable {
         // Some consumers skip a closed shard that has no record at its EndingSequenceNumber.
         Consumer<RecordPosition> selectRecord =
                 position -> respondWithCursor(new StreamCursor(position.getPredecessor(), true, 0));
-        if (type == Type.LATEST) {
-            read.findLastPosition(position -> respondWithCursor(new StreamCursor(position)));
+        Runnable selectLatest = () -> read.findLastPosition(position -> respondWithCursor(new StreamCursor(position)));
+        if (type == Type.LATEST && isFlinkRequest && splitPosition.equals(RecordPosition.END)) {
+            // Flink's checkpoint stays LATEST until the shard's first record, but it starts a child at TRIM_HORIZON.
+            new SegmentRead(streamCall, stream, iterator.segmentTimestamp())
+                    .closeSegment(this::respondWithCursor, selectLatest);
+        } else if (type == Type.LATEST) {
+            selectLatest.run();
         } else if (type == Type.AT_SEQUENCE_NUMBER
                 && stream.state() == StreamDefinition.State.DISABLED
                 && parseSequenceNumber().equals(StreamNames.getEndingPosition(stream))) {
@@ -129,7 +139,7 @@ public final class GetShardIteratorRequest implements Runnable {
                 && parseSequenceNumber().equals(splitPosition)) {
             read.findLastPositionBefore(splitPosition, selectRecord);
         } else {
-            read.checkCursor(!isFlinkRequest, this::checkPosition);
+            read.checkCursor(!defersExpiryError, this::checkPosition);
         }
     }
 

@@ -13,8 +13,10 @@ import wold.transaction.changelog.StreamCursor;
  * A consumer's whole state, so that any node can continue its read.
  *
  * @param creationMillis that of the stream, which tells it from another cluster's stream with the same id
+ * @param segmentTimestamp the start of the shard's {@link wold.metadata.StreamSegment}, which is 0 before cluster version 6
  */
-record ShardIterator(int streamId, long creationMillis, int shard, StreamCursor cursor, long issueTimestamp) {
+record ShardIterator(
+        int streamId, long creationMillis, int shard, StreamCursor cursor, long issueTimestamp, long segmentTimestamp) {
     private static final long VALID_MILLIS = 15 * 60_000;
     private static final int MAX_CHARS = 2048;
 
@@ -26,7 +28,8 @@ record ShardIterator(int streamId, long creationMillis, int shard, StreamCursor 
                     reader.readVarlong(),
                     reader.readVarint(),
                     StreamCursor.readFrom(reader),
-                    reader.readVarlong());
+                    reader.readVarlong(),
+                    reader.getArray().length - reader.getPosition() > Long.BYTES ? reader.readVarlong() : 0);
             if (iterator.formatText().equals(text)) {
                 return iterator;
             }
@@ -42,6 +45,9 @@ record ShardIterator(int streamId, long creationMillis, int shard, StreamCursor 
                         .writeVarint(creationMillis)
                         .writeVarint(shard))
                 .writeVarint(issueTimestamp);
+        if (segmentTimestamp != 0) {
+            writer.writeVarint(segmentTimestamp);
+        }
         writer.writeLong(
                 Digest.compute(writer.getArray(), 0, writer.getLength()).high());
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
@@ -52,6 +58,7 @@ record ShardIterator(int streamId, long creationMillis, int shard, StreamCursor 
     }
 
     ShardIterator withCursor(StreamCursor newCursor, long nowTimestamp) {
-        return new ShardIterator(streamId, creationMillis, shard, newCursor, Math.max(issueTimestamp, nowTimestamp));
+        return new ShardIterator(
+                streamId, creationMillis, shard, newCursor, Math.max(issueTimestamp, nowTimestamp), segmentTimestamp);
     }
 }

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -12,6 +13,7 @@ import java.util.regex.Pattern;
 import wold.gateway.api.Call;
 import wold.item.StreamDefinition;
 import wold.item.ValidationException;
+import wold.metadata.StreamSegment;
 import wold.transaction.changelog.RecordPosition;
 
 /** The labels, ARNs, shard ids and sequence numbers of the API. */
@@ -26,6 +28,9 @@ public final class StreamNames {
 
     /** The leading 1 keeps the length through a conversion to an integer. A timestamp and an ordinal follow. */
     private static final Pattern SEQUENCE_NUMBER = Pattern.compile("0{0,4}1([0-8][0-9]{18})([0-9]{16})");
+
+    private static final Pattern SHARD_ID =
+            Pattern.compile("shardId-(00[0-9]{18})-(0[0-9a-f]{7})(?:-([0-7][0-9a-f]{15}))?");
 
     private StreamNames() {}
 
@@ -70,16 +75,26 @@ public final class StreamNames {
         return Long.parseLong(digits);
     }
 
-    static String formatShardId(StreamDefinition stream, int shard) {
-        return String.format(Locale.ROOT, "shardId-%020d-%08x", stream.creationMillis(), shard);
+    /** The ids of the first segment are also those of the whole shards. */
+    static String formatShardId(StreamSegment segment, int shard) {
+        return String.format(Locale.ROOT, "shardId-%020d-%08x", segment.creationMillis(), shard)
+                + (segment.startTimestamp() == 0 ? "" : "-" + HexFormat.of().toHexDigits(segment.startTimestamp()));
     }
 
-    /** Returns -1 unless {@code shardId} is well-formed for {@code stream}. */
-    static int parseShardId(StreamDefinition stream, String shardId) {
-        String digits = shardId.substring(shardId.lastIndexOf('-') + 1);
-        int shard = digits.matches("0[0-9a-f]{7}") ? Integer.parseInt(digits, 16) : -1;
+    /** {@code shard} is -1 for a malformed id, or one of another stream. */
+    record ShardId(int shard, long segmentTimestamp) {}
 
-        return shard >= 0 && formatShardId(stream, shard).equals(shardId) ? shard : -1;
+    static ShardId parseShardId(StreamDefinition stream, String shardId) {
+        Matcher matcher = SHARD_ID.matcher(shardId);
+        if (!matcher.matches()) {
+            return new ShardId(-1, 0);
+        }
+        long segmentTimestamp = matcher.group(3) == null ? 0 : HexFormat.fromHexDigitsToLong(matcher.group(3));
+        return new ShardId(
+                segmentTimestamp > 0 || Long.parseLong(matcher.group(1)) == stream.creationMillis()
+                        ? HexFormat.fromHexDigits(matcher.group(2))
+                        : -1,
+                segmentTimestamp);
     }
 
     static String formatSequenceNumber(RecordPosition position) {
