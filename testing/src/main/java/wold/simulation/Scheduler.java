@@ -111,7 +111,7 @@ public final class Scheduler {
         }
     }
 
-    void addCoverage(String name, long count) {
+    public void addCoverage(String name, long count) {
         if (count > 0) {
             coverage.merge(name, count, Long::sum);
         }

@@ -26,6 +26,7 @@ import wold.raft.RaftStatistics;
 import wold.routing.Member;
 import wold.routing.Topology;
 import wold.runtime.Versions;
+import wold.simulation.conflict.ConflictRules;
 import wold.transaction.support.TransactionStatistics;
 
 /** Three sites of machines that run the production node, and the network between them. */
@@ -68,6 +69,8 @@ public final class SimulatedCluster {
 
     public final TimestampChecker timestamps = new TimestampChecker();
 
+    public final ConflictRules conflictRules;
+
     /** The latest time that a process has read from its wall clock. */
     public final long[] maxWallMillisBySite = new long[Topology.SITE_COUNT];
 
@@ -81,6 +84,7 @@ public final class SimulatedCluster {
         this.settings = settings;
         network = new SimulatedNetwork(scheduler, machines, settings);
         faultPoints = new FaultPoints(scheduler);
+        conflictRules = new ConflictRules(scheduler, settings.siteDelayNanos());
         for (int site = 0; site < Topology.SITE_COUNT; site++) {
             for (int count = settings.nodeCountBySite().get(site); count > 0; count--) {
                 machines.add(

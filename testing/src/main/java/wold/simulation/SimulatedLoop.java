@@ -75,6 +75,11 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
     void startLoop() {
         getNodeLoop().setResourceMeter(this);
         getNodeLoop().getTransactions().setCommitListeners(process.cluster.timestamps::createListener);
+        getNodeLoop()
+                .getTransactions()
+                .setLeaderObservers(leader -> process.cluster.conflictRules.createObserver(
+                        leader,
+                        () -> getNodeLoop().getMembership().getMap().tables().values()));
         getNodeLoop().start();
         scheduleTick(scheduler.random.nextLong(settings.tickNanos()));
     }

@@ -163,6 +163,7 @@ public final class Participant {
             int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
             if (admission.checkVoteMemory(memory.getWriteBudget(requestBytes)) == null) {
                 memory.reserveWrite(requestBytes);
+                leader.observer.onPrepareDelayed(prepare.attempt());
                 reads.postponeForPage(prepare, () -> {
                     memory.releaseWrite(requestBytes);
                     if (leader.isServing() && !leader.isFenced(prepare.attempt().shard(), prepare.senderTerm())) {

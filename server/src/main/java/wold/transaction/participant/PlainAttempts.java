@@ -167,6 +167,7 @@ public final class PlainAttempts {
         Position abandonedAttempt = ledgerKey == null ? null : findAbandonedAttempt(leader.ledger.findEntry(ledgerKey));
         Message.Prepare prepare = starter.startPlainAttempt(leader, caller, submit, plan, abandonedAttempt, ownBytes);
         // This copy of the Prepare marks the item before the next write is evaluated.
+        leader.observer.onMessage(prepare);
         voter.handlePrepare(leader, context.nodeId(), prepare);
         Vote vote = VoteTable.findVote(leader, prepare.attempt());
         if (vote != null) {

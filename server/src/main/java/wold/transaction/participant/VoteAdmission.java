@@ -198,6 +198,7 @@ public final class VoteAdmission {
     private void loadKeys(PrepareTask task, List<byte[]> keys) {
         Message.Prepare prepare = task.prepare;
         int requestBytes = PayloadSizes.getOperationBytes(prepare.operations());
+        task.leader.observer.onPrepareDelayed(prepare.attempt());
         items.loadItems(
                 task.leader,
                 keys,

@@ -89,6 +89,7 @@ public final class Voter {
                 memory.getFinalVoteBudget().addBytes(-requestBytes);
                 task.run();
             });
+            leader.observer.onPrepareDelayed(prepare.attempt());
             context.reachFaultPoint("participant.afterFinalPreparePostponed");
         } else {
             answerPrepare(task);
@@ -235,7 +236,9 @@ public final class Voter {
         long timestamp = assignTimestamp(leader, delegation);
         writeSets.appendBeforeImages(leader, prepare.operations(), writeSet);
         writeSet.writeChanges(leader.beginYesVote(prepare.attempt(), timestamp, writeSet.recordCount, writeUnits));
-        Vote vote = addVote(task, leader.endVote(), timestamp, List.of(), writeSet.effects);
+        long index = leader.endVote();
+        leader.observer.onYesVote(index, prepare.attempt());
+        Vote vote = addVote(task, index, timestamp, List.of(), writeSet.effects);
         vote.writeUnits = writeUnits;
         vote.recordCount = writeSet.recordCount;
         if (delegation != null && leader.retainsVotesAfter(delegation.requestPosition())) {
@@ -286,7 +289,11 @@ public final class Voter {
             return;
         }
         long minAgeNanos = outcomeQueries.computePathDelayNanos(task.senderId, prepare.noticeNodeId());
-        switch (outcomeQueries.checkConflicts(leader, operations, minAgeNanos, task)) {
+        OutcomeQueries.Status status = outcomeQueries.checkConflicts(leader, operations, minAgeNanos, task);
+        if (status != OutcomeQueries.Status.PROVEN) {
+            leader.observer.onPrepareDelayed(prepare.attempt());
+        }
+        switch (status) {
             case PROVEN -> {
                 PredictionHolds.recordVote(leader, operations, writeSet);
                 castNoVote(task, admission.admitReasons(writeSet).subList(0, operations.size()));

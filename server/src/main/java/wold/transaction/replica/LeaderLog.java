@@ -55,6 +55,7 @@ public abstract class LeaderLog {
 
     public final int shard;
     public final long term;
+    public LeaderObserver observer = LeaderObserver.NONE;
     private final Replica replica;
     private final LoopContext context;
     private final Router router;
@@ -135,7 +136,9 @@ public abstract class LeaderLog {
     public long appendCommand(Command command, boolean urgent) {
         ByteWriter entry = replica.beginEntry();
         CommandCodec.writeCommand(entry, command);
-        return endEntry(entry, urgent);
+        long index = endEntry(entry, urgent);
+        observer.onCommand(index, command);
+        return index;
     }
 
     public abstract boolean isVersion6Active();
@@ -152,6 +155,7 @@ public abstract class LeaderLog {
     void appendPeriodicCommand(Command command) {
         CommandCodec.writeCommand(replica.beginEntry(), command);
         replica.endPeriodicEntry();
+        observer.onCommand(replica.getLastIndex(), command);
     }
 
     /** Starts a yes vote. The caller writes its changes, and then calls {@link #endVote}. */

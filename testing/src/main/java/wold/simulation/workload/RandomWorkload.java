@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import wold.history.Condition;
 import wold.history.ItemState;
 import wold.history.Mutation;
@@ -42,6 +44,10 @@ public final class RandomWorkload {
     private final CollidingCalls collidingCalls;
 
     private final List<String> keys = new ArrayList<>();
+
+    /** Empty, or the few keys of which nearly every call has one. */
+    private final List<String> hotKeys;
+
     private final List<SentWrite> sentWrites = new ArrayList<>();
     private final List<Consumer<SimulatedLoop>> weightedOperations = new ArrayList<>();
     private final long maxThinkNanos;
@@ -62,14 +68,16 @@ public final class RandomWorkload {
         this.tableChurn = new TableChurn(cluster, client.model);
 
         this.collidingCalls = new CollidingCalls(cluster);
-        int sortKeyCount = scheduler.random.nextInt(1, 4);
-        for (long partition = scheduler.drawLogUniform(2, 16); partition > 0; partition--) {
+        boolean hasHotKeys = scheduler.drawChance(0.3);
+        int sortKeyCount = scheduler.random.nextInt(1, hasHotKeys ? 3 : 4);
+        for (long partition = hasHotKeys ? 24 : scheduler.drawLogUniform(2, 16); partition > 0; partition--) {
             String partitionName = "p" + partition + (char) scheduler.random.nextInt('a', 'z');
             TableDefinition table = scheduler.drawElement(tables);
             for (int sortIndex = 0; sortIndex < sortKeyCount; sortIndex++) {
                 keys.add(client.model.addKey(table, partitionName, sortIndex));
             }
         }
+        hotKeys = List.copyOf(keys.subList(0, hasHotKeys ? scheduler.random.nextInt(1, 4) : 0));
         maxThinkNanos = scheduler.drawLogUniform(10 * MILLISECOND, 200 * MILLISECOND);
         checkProbability = scheduler.drawElement(List.of(0.15, 0.15, 0.15, 0.6));
         deleteProbability = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
@@ -159,7 +167,8 @@ public final class RandomWorkload {
     private void startPlainWrite(SimulatedLoop loop) {
         long requestId = createRequestId();
         String token = scheduler.random.nextBoolean() ? null : "request-" + requestId;
-        var request = new WriteRequest(requestId, token, List.of(drawWrite(scheduler.drawElement(keys))));
+        var request =
+                new WriteRequest(requestId, token, List.of(drawWrite(drawKeys(1).getFirst())));
         startWrite(loop, client.compileWrite(request, true));
     }
 
@@ -320,7 +329,19 @@ public final class RandomWorkload {
 
     private List<String> drawKeys(int maxCount) {
         Collections.shuffle(keys, scheduler.random);
-        return List.copyOf(keys.subList(0, 1 + scheduler.random.nextInt(Math.min(maxCount, keys.size()))));
+        int count = 1 + scheduler.random.nextInt(Math.min(maxCount, keys.size()));
+        if (hotKeys.isEmpty() || scheduler.drawChance(0.1)) {
+            return List.copyOf(keys.subList(0, count));
+        }
+        // With many other keys, most transactions would conflict before their record.
+        return Stream.of(
+                        hotKeys.stream().filter(_ -> scheduler.drawChance(0.2)),
+                        Stream.of(scheduler.drawElement(hotKeys)),
+                        keys.stream().limit(count / 2))
+                .flatMap(Function.identity())
+                .distinct()
+                .limit(maxCount)
+                .toList();
     }
 
     private long drawRetryDelay() {

@@ -50,7 +50,11 @@ public final class SnapshotWorkload {
 
     /** Starts no client, one, or two that compete. */
     public void startClients() {
-        runningClientCount = scheduler.drawElement(List.of(0, 0, 0, 0, 1, 1, 1, 2));
+        startClients(scheduler.drawElement(List.of(0, 0, 0, 0, 1, 1, 1, 2)));
+    }
+
+    public void startClients(int clientCount) {
+        runningClientCount = clientCount;
         for (int index = 0; index < runningClientCount; index++) {
             scheduleNextBackup();
         }

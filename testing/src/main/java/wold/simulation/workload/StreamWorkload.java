@@ -40,7 +40,12 @@ public final class StreamWorkload implements HttpWorkload {
     /** Must precede the first write. */
     @Override
     public void startClients() {
-        startsEmpty = scheduler.random.nextBoolean();
+        startClients(scheduler.random.nextBoolean());
+    }
+
+    /** With {@code startsEmpty}, it returns once the streams are enabled. Otherwise each is enabled within 3 s. */
+    public void startClients(boolean startsEmpty) {
+        this.startsEmpty = startsEmpty;
         for (TableDefinition table : tables) {
             pendingChangeCount++;
             scheduler.scheduleTask(

@@ -17,8 +17,10 @@ import static wold.simulation.index.MemberTable.formatQuery;
 import static wold.simulation.index.MemberTable.formatTransaction;
 import static wold.simulation.index.MemberTable.formatUpdate;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -199,13 +201,17 @@ class BackfillTest {
         // Pages and writes cross on their way to the entries' leaders.
         var _ = scenario.cluster.network.addFilter((sender, target, type, _) ->
                 type == Scenario.CALL && sender.site == target.site ? 150 * MILLISECOND : MessageFilter.PASS);
+        List<CompletableFuture<JsonNode>> writes = new ArrayList<>();
         for (int index = 0; index < 300; index++) {
-            var _ = table.startRequest("UpdateItem", formatUpdate("member-" + index % 50, "email", "changed-" + index));
+            writes.add(table.startRequest(
+                    "UpdateItem", formatUpdate("member-" + index % 50, "email", "changed-" + index)));
             scenario.scheduler.runFor(10 * MILLISECOND);
         }
         scenario.cluster.network.filters.clear();
 
         assertThat(table.awaitBackfill().get("IndexStatus").asString()).isEqualTo("ACTIVE");
+        // A write that is still being resent could apply between the two scans.
+        scenario.waitUntil("every write has ended", () -> writes.stream().allMatch(CompletableFuture::isDone));
         table.assertIndexMatchesTable();
     }
 
