@@ -108,7 +108,7 @@ final class FinalStateAudit {
                     () -> recorder.sendRead(
                             clients.drawResponsiveNode(),
                             recorder.requests.createScan(tableIndex, startKey, SCAN_LIMIT),
-                            body -> Replies.decodePage(
+                            body -> Replies.decodeScanPage(
                                     body, startKey == null ? tableKeys : keys.getKeysAfter(startKey))));
             nextKey = Replies.findLastEvaluatedKey(page);
         } while (nextKey != null);

@@ -106,6 +106,11 @@ final class KeySpace {
                 .values();
     }
 
+    /** Compares in scan order. */
+    static int compareKeys(String firstKey, String secondKey) {
+        return Arrays.compareUnsigned(encodeKey(firstKey), encodeKey(secondKey));
+    }
+
     private String registerKey(String key) {
         return keysByTable.get(getTableIndex(key)).computeIfAbsent(encodeKey(key), _ -> key);
     }

@@ -1,5 +1,6 @@
 package wold.check;
 
+import java.util.stream.StreamSupport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +134,16 @@ final class Replies {
             throw new IllegalArgumentException("the item at index=" + itemIndex + " is out of order or has no writer");
         }
         return states;
+    }
+
+    /** Like {@link #decodePage}. The LastEvaluatedKey of a scan can be no item's key, and then says nothing about the keys after it. */
+    static Map<String, ItemState> decodeScanPage(JsonNode body, Iterable<String> orderedKeys) {
+        String lastKey = findLastEvaluatedKey(body);
+        return decodePage(
+                body,
+                StreamSupport.stream(orderedKeys.spliterator(), false)
+                        .takeWhile(key -> lastKey == null || KeySpace.compareKeys(key, lastKey) <= 0)
+                        .toList());
     }
 
     static @Nullable String findLastEvaluatedKey(JsonNode body) {

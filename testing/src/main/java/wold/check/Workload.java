@@ -222,7 +222,7 @@ final class Workload implements AutoCloseable {
                 recorder.sendRead(
                         node,
                         requests.createScan(KeySpace.getTableIndex(key), key, random.nextInt(1, MAX_SCAN_LIMIT)),
-                        body -> Replies.decodePage(body, keys.getKeysAfter(key)));
+                        body -> Replies.decodeScanPage(body, keys.getKeysAfter(key)));
         }
     }
 

@@ -111,8 +111,10 @@ class ArchiveModelTest extends BackupTestBase {
                                 writeExport(id, List.of("{\"id\":{\"S\":\"" + id + "\"}}")),
                                 "--partition-key id:S --skip-token-wait --replace --table " + id + ":" + name)
                         .requireSuccess();
+                // An export defines no conflict mode, so that of the replaced table is kept.
+                boolean isPipelined = tables.containsKey(name) && tables.get(name).isPipelined;
                 removeModelTable(name);
-                tables.put(name, new TableState(Set.of(id), false));
+                tables.put(name, new TableState(Set.of(id), isPipelined));
             }
             case TOGGLE_SETTING ->
                 tables.computeIfPresent(name, (_, table) -> {
