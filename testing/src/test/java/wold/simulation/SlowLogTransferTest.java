@@ -11,7 +11,7 @@ class SlowLogTransferTest {
     private static final int WINDOW_BYTES = 100;
 
     private final Simulation simulation = QuiescenceCheckTest.createLaggingCluster(
-            QuiescenceCheckTest.createLimits(MAX_LOG_BYTES, WINDOW_BYTES, 1), 1_000, 1);
+            QuiescenceCheckTest.createLimits(MAX_LOG_BYTES, WINDOW_BYTES, 1), 1_500, 1);
     private final QuiescenceCheck check = simulation.quiescence;
 
     @Test

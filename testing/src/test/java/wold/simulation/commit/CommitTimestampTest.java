@@ -20,6 +20,7 @@ import wold.raft.RaftHost;
 import wold.simulation.Scenario;
 import wold.simulation.SimulatedMachine;
 import wold.simulation.SimulatedNetwork.MessageFilter;
+import wold.simulation.SimulatedProcess;
 import wold.time.TimestampClock;
 import wold.transaction.replica.CommitListener.Commit;
 
@@ -128,6 +129,20 @@ class CommitTimestampTest {
     /** Sets every wall clock to {@code offsetMillis} from true time, and returns the timestamp of a write. */
     private long assertWriteHasWallTime(long offsetMillis) {
         scenario.cluster.machines.forEach(machine -> machine.wallOffsetMillis = offsetMillis);
+        // Over a long outage, clocks drift so far apart that a leader would log the sites' median instead of its own.
+        long expectedMillis =
+                SimulatedProcess.WALL_EPOCH_MILLIS + scenario.scheduler.getNanos() / MILLISECOND + offsetMillis;
+        for (SimulatedMachine machine : scenario.cluster.machines) {
+            if (machine.getProcess() != null) {
+                machine.wallOffsetMillis += expectedMillis
+                        - machine.getProcess()
+                                .getNode()
+                                .getLoop(0)
+                                .getContext()
+                                .clock()
+                                .getWallMillis();
+            }
+        }
         scenario.scheduler.runFor(SECOND);
         scenario.simulation.waitUntilQuiescent();
         return assertWriteHasWallTime();

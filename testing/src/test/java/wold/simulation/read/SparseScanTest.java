@@ -155,9 +155,18 @@ class SparseScanTest {
                 .isEmpty();
     }
 
+    /** The random durations of iterations decide where a page ends, and give an empty one in about a fifth of the seeds. */
     @Test
     void returnsEachItemOnceInPagesThatEndForALackOfTime() {
-        var simulation = new Simulation(new Scheduler(1, null), SimulationSettings.createLarge(1, 0, 64));
+        assertThat(IntStream.rangeClosed(1, 30)
+                        .mapToObj(SparseScanTest::scanOnSlowLoops)
+                        .toList())
+                .anyMatch(pages ->
+                        pages.stream().anyMatch(page -> page.get("Items").isEmpty() && page.has("LastEvaluatedKey")));
+    }
+
+    private static List<JsonNode> scanOnSlowLoops(int seed) {
+        var simulation = new Simulation(new Scheduler(seed, null), SimulationSettings.createLarge(1, 0, 64));
         simulation.startCluster();
         var api = new SimulatedApi(simulation.cluster);
         api.sendSuccessfulRequest("CreateTable", SimulatedApi.formatDefinition("sparse"));
@@ -177,11 +186,10 @@ class SparseScanTest {
                             .formatted(pages.getLast().get("LastEvaluatedKey"))));
         }
 
-        assertThat(pages)
-                .hasSizeBetween(2, 63)
-                .anyMatch(page -> page.get("Items").isEmpty());
+        assertThat(pages).hasSizeLessThan(64);
         assertThat(pages.stream().flatMap(page -> page.get("Items").valueStream()))
                 .map(item -> item.at("/k/S").asString())
                 .containsExactlyInAnyOrderElementsOf(keys);
+        return pages;
     }
 }
