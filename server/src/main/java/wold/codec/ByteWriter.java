@@ -107,28 +107,33 @@ public final class ByteWriter {
         return value == null ? writeByte(0) : writeVarint(value.length + 1L).writeRaw(value, 0, value.length);
     }
 
-    /**
-     * Replaces the one-byte placeholder at {@code offset} by a varint: the count of the bytes after it, plus {@code addend}.
-     * Returns the new offset of those bytes.
-     */
-    public int overwriteLength(int offset, int addend) {
-        int value = length - offset - 1 + addend;
-        int varintLength = (Integer.SIZE - Integer.numberOfLeadingZeros(value | 1) + 6) / 7;
-        resizeRange(offset, 1, varintLength);
-        for (int index = 0; index < varintLength - 1; index++, value >>>= 7) {
-            array[offset + index] = (byte) (value | 0x80);
+    /** Changes the varint that ends at {@code endOffset}, and returns by how much the bytes after it have moved. */
+    public int replaceVarint(int endOffset, int oldValue, int newValue) {
+        if (newValue == oldValue) {
+            return 0;
         }
-        array[offset + varintLength - 1] = (byte) value;
-        return offset + varintLength;
+        int offset = endOffset - getVarintLength(oldValue);
+        int newEndOffset = offset + getVarintLength(newValue);
+        resizeRange(offset, endOffset - offset, newEndOffset - offset);
+        int remainder = newValue;
+        for (; offset < newEndOffset - 1; remainder >>>= 7) {
+            array[offset++] = (byte) (remainder | 0x80);
+        }
+        array[offset] = (byte) remainder;
+        return newEndOffset - endOffset;
+    }
+
+    private static int getVarintLength(int value) {
+        return (Integer.SIZE - Integer.numberOfLeadingZeros(value | 1) + 6) / 7;
     }
 
     /** Changes the size of the range at {@code offset}, whose content is then undefined, and moves the bytes after it. */
     public void resizeRange(int offset, int oldCount, int newCount) {
-        ensureCapacity(newCount - oldCount);
-        if (newCount != oldCount && offset + oldCount < length) {
+        if (newCount != oldCount) {
+            ensureCapacity(newCount - oldCount);
             System.arraycopy(array, offset + oldCount, array, offset + newCount, length - offset - oldCount);
+            length += newCount - oldCount;
         }
-        length += newCount - oldCount;
     }
 
     /** Discards all bytes, and the backing array if it exceeds {@code maxCapacity}. */

@@ -58,17 +58,18 @@ public final class ProgramShape {
         }
     }
 
-    /** Appends the program that {@link #writeDelta} has written to {@code source}. */
-    public void readDelta(ByteReader source, DeltaReader delta, ByteWriter target) {
-        int start = WritePrograms.HEADER_BYTES;
-        target.writeByte(reference[0]).writeByte(source.readByte()).writeRaw(reference, start, valuesOffset - start);
-        for (int value = valuesOffset; value < attributesOffset; ) {
-            value = delta.readValue(reference, value, value);
+    /** Applies what {@link #writeDelta} has written to the copy of the reference that ends {@code target}, and to its length before it. */
+    public void patchProgram(ByteReader source, DeltaReader delta, ByteWriter target) {
+        int programOffset = target.getLength() - reference.length;
+        target.getArray()[programOffset + 1] = (byte) source.readByte();
+        int offset = programOffset + valuesOffset;
+        for (int index = 0; index < valueCount; index++) {
+            offset = delta.patchValue(offset);
         }
         if (codeOffset > attributesOffset) {
-            delta.readMap(reference, attributesOffset);
+            delta.patchMap(offset);
         }
-        target.writeRaw(reference, codeOffset, reference.length - codeOffset);
+        target.replaceVarint(programOffset, reference.length, target.getLength() - programOffset);
     }
 
     private static int skipValues(byte[] program, int firstOffset, int count) {

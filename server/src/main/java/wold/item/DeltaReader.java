@@ -12,12 +12,15 @@ import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
 import wold.codec.DecodingException;
 
-/** Appends the keys and values that a {@link DeltaWriter} has encoded, given the same references. */
+/**
+ * Applies what a {@link DeltaWriter} has written to a copy of the reference at the end of {@code target}. Most fields keep their
+ * length, so that moves fewer bytes than a merge. Each method takes an offset in {@code target}, and returns the new end of what it has patched.
+ */
 public final class DeltaReader {
     private final ByteReader source;
     private final ByteWriter target;
 
-    // The parts of the last key, as offsets in the target.
+    // The parts of the last key.
     private int hashOffset;
     private int partitionOffset;
     private int sortOffset;
@@ -28,79 +31,88 @@ public final class DeltaReader {
         this.target = target;
     }
 
-    /** Appends a key after its length. */
-    public void readKey(byte[] reference, int referenceOffset, int referenceLength) {
-        int referencePartition = DeltaWriter.getPartitionOffset(reference, referenceOffset);
-        int referenceSort = referencePartition + DeltaWriter.getPartitionLength(reference, referenceOffset);
-        int lengthOffset = target.getLength();
-        target.writeByte(0).writeRaw(reference, referenceOffset, Integer.BYTES);
+    /** Patches the key of {@code length} at {@code offset}, and its length before it. */
+    public int patchKey(int offset, int length) {
+        int oldSortOffset = getSortOffset(offset);
+        int newHashOffset = offset + Integer.BYTES;
+        int newSortOffset;
         int code = source.readByte();
         if (code == PREVIOUS_PARTITION) {
-            target.writeRaw(target.getArray(), hashOffset, sortOffset - hashOffset);
+            newSortOffset = copyRange(hashOffset, sortOffset, newHashOffset, oldSortOffset);
         } else {
-            int newHashOffset = target.getLength();
-            int partitionLengthOffset = target.writeInt(0).getLength();
-            target.writeByte(0);
-            readField(code, reference, referencePartition, referencePartition, referenceSort);
-            target.overwriteLength(partitionLengthOffset, 0);
+            int start = DeltaWriter.getPartitionOffset(target.getArray(), offset);
+            int end = patchField(code, start, oldSortOffset);
+            newSortOffset = end + target.replaceVarint(start, oldSortOffset - start, end - start);
             target.overwriteInt(newHashOffset, source.readInt());
         }
-        readField(source.readByte(), reference, referenceSort, referenceSort, referenceOffset + referenceLength);
-        int keyOffset = target.overwriteLength(lengthOffset, 0);
-        hashOffset = keyOffset + Integer.BYTES;
-        partitionOffset = DeltaWriter.getPartitionOffset(target.getArray(), keyOffset);
-        sortOffset = partitionOffset + DeltaWriter.getPartitionLength(target.getArray(), keyOffset);
-        keyEnd = target.getLength();
+        int end = patchField(source.readByte(), newSortOffset, newSortOffset + offset + length - oldSortOffset);
+        int shift = target.replaceVarint(offset, length, end - offset);
+        hashOffset = newHashOffset + shift;
+        partitionOffset = DeltaWriter.getPartitionOffset(target.getArray(), offset + shift);
+        sortOffset = newSortOffset + shift;
+        keyEnd = end + shift;
+        return keyEnd;
     }
 
-    public void readMap(byte[] reference, int referenceOffset) {
-        int headerOffset = target.getLength();
-        int name = Encoding.getPayloadOffset(reference, referenceOffset);
-        int headerLength = name - referenceOffset;
-        target.resizeRange(headerOffset, 0, headerLength);
-        for (int end = Encoding.getEnd(reference, referenceOffset); name < end; ) {
-            name = readValue(reference, name, Encoding.getEnd(reference, name));
+    public int patchMap(int offset) {
+        int payloadOffset = Encoding.getPayloadOffset(target.getArray(), offset);
+        int oldEnd = Encoding.getEnd(target.getArray(), offset);
+        int followingLength = target.getLength() - oldEnd;
+        int end = payloadOffset;
+        while (end < target.getLength() - followingLength) {
+            end = patchValue(Encoding.getEnd(target.getArray(), end));
         }
-        int payloadLength = target.getLength() - headerOffset - headerLength;
-        target.resizeRange(headerOffset, headerLength, Encoding.getHeaderLength(payloadLength));
-        Encoding.writeHeader(target.getArray(), headerOffset, ValueType.M, payloadLength);
+        return end == oldEnd ? end : replaceHeader(offset, payloadOffset, end - payloadOffset) + end - payloadOffset;
     }
 
-    /** Copies the reference from {@code copyOffset} to its value at {@code offset}, appends a value, and returns the reference's end. */
-    public int readValue(byte[] reference, int copyOffset, int offset) {
-        int end = Encoding.getEnd(reference, offset);
+    public int patchValue(int offset) {
+        int end = Encoding.getEnd(target.getArray(), offset);
         int code = source.readByte();
         if (code != PARTITION_KEY && code != SORT_KEY) {
-            readField(code, reference, copyOffset, offset, end);
-            return end;
+            return patchField(code, offset, end);
         }
-        int payloadOffset = code == PARTITION_KEY ? partitionOffset : sortOffset;
-        int payloadLength = (code == PARTITION_KEY ? sortOffset : keyEnd) - payloadOffset;
-        int headerOffset =
-                target.writeRaw(reference, copyOffset, offset - copyOffset).getLength();
-        target.resizeRange(headerOffset, 0, Encoding.getHeaderLength(payloadLength));
-        Encoding.writeHeader(target.getArray(), headerOffset, Encoding.getType(reference, offset), payloadLength);
-        target.writeRaw(target.getArray(), payloadOffset, payloadLength);
-        return end;
+        int keyOffset = code == PARTITION_KEY ? partitionOffset : sortOffset;
+        int length = (code == PARTITION_KEY ? sortOffset : keyEnd) - keyOffset;
+        int payloadOffset = Encoding.getPayloadOffset(target.getArray(), offset);
+        int newEnd = copyRange(keyOffset, keyOffset + length, payloadOffset, end);
+        return newEnd == end ? end : replaceHeader(offset, payloadOffset, length) + length;
     }
 
-    private void readField(int code, byte[] reference, int copyOffset, int offset, int end) {
-        int prefixLength = switch (code) {
-            case SAME -> end - offset;
-            case UUID_SUFFIX -> end - offset - UuidText.LENGTH;
-            default -> code < FIRST_LITERAL ? code : 0;
-        };
-        if (code > SAME || prefixLength < 0 || prefixLength > end - offset) {
+    private int patchField(int code, int offset, int end) {
+        if (code == SAME) {
+            return end;
+        }
+        int keptLength = code == UUID_SUFFIX ? end - offset - UuidText.LENGTH : code < FIRST_LITERAL ? code : 0;
+        if (code > SAME || keptLength < 0 || keptLength > end - offset) {
             throw new DecodingException("code=" + code + " does not fit a field of length=" + (end - offset));
         }
-        target.writeRaw(reference, copyOffset, offset + prefixLength - copyOffset);
         if (code == UUID_SUFFIX) {
-            UuidText.unpack(source, target);
-        } else if (code != SAME) {
-            int literalLength = code < FIRST_LITERAL
-                    ? end - offset - prefixLength
-                    : code == LONG_LITERAL ? source.readVarint() : code - FIRST_LITERAL;
-            target.writeRaw(source.getArray(), source.skip(literalLength), literalLength);
+            UuidText.unpack(source, target.getArray(), offset + keptLength);
+            return end;
         }
+        int length =
+                code < FIRST_LITERAL ? end - offset : code == LONG_LITERAL ? source.readVarint() : code - FIRST_LITERAL;
+        int literalOffset = source.skip(length - keptLength);
+        target.resizeRange(offset, end - offset, length);
+        System.arraycopy(source.getArray(), literalOffset, target.getArray(), offset + keptLength, length - keptLength);
+        return offset + length;
+    }
+
+    /** Replaces a range by an earlier one. */
+    private int copyRange(int sourceOffset, int sourceEnd, int offset, int end) {
+        target.resizeRange(offset, end - offset, sourceEnd - sourceOffset);
+        System.arraycopy(target.getArray(), sourceOffset, target.getArray(), offset, sourceEnd - sourceOffset);
+        return offset + sourceEnd - sourceOffset;
+    }
+
+    private int replaceHeader(int offset, int payloadOffset, int payloadLength) {
+        ValueType type = Encoding.getType(target.getArray(), offset);
+        target.resizeRange(offset, payloadOffset - offset, Encoding.getHeaderLength(payloadLength));
+        return Encoding.writeHeader(target.getArray(), offset, type, payloadLength);
+    }
+
+    private int getSortOffset(int keyOffset) {
+        return DeltaWriter.getPartitionOffset(target.getArray(), keyOffset)
+                + DeltaWriter.getPartitionLength(target.getArray(), keyOffset);
     }
 }

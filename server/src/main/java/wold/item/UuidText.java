@@ -1,6 +1,5 @@
 package wold.item;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import wold.codec.ByteReader;
 import wold.codec.ByteWriter;
@@ -43,12 +42,12 @@ final class UuidText {
         return combinedValues >= 0;
     }
 
-    static void unpack(ByteReader source, ByteWriter target) {
+    /** Overwrites the {@link #LENGTH} bytes at {@code offset} of {@code text}. */
+    static void unpack(ByteReader source, byte[] text, int offset) {
         int packedOffset = source.skip(PACKED_BYTES);
-        int offset = target.getLength();
-        target.resizeRange(offset, 0, LENGTH);
-        byte[] text = target.getArray();
-        Arrays.fill(text, offset, offset + LENGTH, (byte) '-');
+        for (int dashOffset : DASH_OFFSETS) {
+            text[offset + dashOffset] = '-';
+        }
         for (int index = 0; index < PACKED_BYTES; index++) {
             int value = source.getArray()[packedOffset + index];
             text[offset + DIGIT_PAIR_OFFSETS[index]] = (byte) DIGITS.charAt(value >> 4 & 0xF);

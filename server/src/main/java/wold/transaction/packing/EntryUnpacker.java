@@ -67,12 +67,13 @@ public final class EntryUnpacker {
     }
 
     private static void unpackChange(EncodedChange reference, ByteReader body, DeltaReader delta, ByteWriter target) {
-        delta.readKey(reference.array(), reference.keyOffset(), reference.keyLength());
-        int lengthOffset = target.writeVarint(reference.flags()).getLength();
-        target.writeByte(0);
+        int shift = target.getLength() - reference.offset();
+        target.writeRaw(reference.array(), reference.offset(), reference.captureOffset() - reference.offset());
+        delta.patchKey(reference.keyOffset() + shift, reference.keyLength());
         if (reference.hasValue()) {
-            delta.readMap(reference.array(), reference.valueOffset());
-            target.overwriteLength(lengthOffset, 1);
+            int oldLength = reference.captureOffset() - reference.valueOffset();
+            int valueOffset = target.getLength() - oldLength;
+            target.replaceVarint(valueOffset, oldLength + 1, delta.patchMap(valueOffset) - valueOffset + 1);
         }
         int captureOffset = body.getPosition();
         ItemChange.skipCapture(body, reference.flags());

@@ -82,10 +82,9 @@ final class OperationReferences {
             }
             Operation reference = references.get(slot).operation();
             FieldCodec.writeIndexes(scratch, reference);
-            delta.readKey(reference.key(), 0, reference.key().length);
-            int lengthOffset = scratch.getLength();
-            references.get(slot).shape().readDelta(source, delta, scratch.writeByte(0));
-            scratch.overwriteLength(lengthOffset, 0);
+            delta.patchKey(
+                    scratch.writeBytes(reference.key()).getLength() - reference.key().length, reference.key().length);
+            references.get(slot).shape().patchProgram(source, delta, scratch.writeBytes(reference.program()));
         }
         return OperationList.readFrom(
                 new ByteReader(scratch.getArray()).wrap(scratch.getArray(), 0, scratch.getLength()));
