@@ -656,3 +656,4 @@ Each entry has who found the bug, its symptom, cause, fix and test. The [known i
 - [missing-member-names-no-action](bugs/missing-member-names-no-action.md): The error for a transaction's missing member named no action.
 - [tls-decrypts-one-record](bugs/tls-decrypts-one-record.md): Client connections decrypted one TLS record for each call.
 - [checker-ignores-scan-end-key](bugs/checker-ignores-scan-end-key.md): The fault runner took a scan page with a synthetic end key for the last page.
+- [false-lossy-link](bugs/false-lossy-link.md): `cluster status` reported a lossy link on loopback after a start.

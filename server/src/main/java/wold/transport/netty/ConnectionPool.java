@@ -14,7 +14,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
@@ -48,7 +47,7 @@ final class ConnectionPool {
 
     final TcpNetwork network;
     final EventLoop eventLoop;
-    final EpollTcpInfo tcpInfo = new EpollTcpInfo();
+    final TcpInfo tcpInfo = new TcpInfo();
     final Long2ObjectHashMap<StripedLink> linkById = new Long2ObjectHashMap<>();
     /** Any thread may read it. */
     final Map<Integer, RetransmissionRate> retransmissionRateByNodeId = new ConcurrentHashMap<>();

@@ -28,11 +28,14 @@ final class MeteredSocket {
     }
 
     StripeSocket.State sampleState(long nowNanos) {
-        long previousCount = state.retransmissionCount();
+        StripeSocket.State previous = state;
         state = socket.readState();
-        long retransmissionCount = Math.max(0, state.retransmissionCount() - previousCount);
+        long retransmissionCount = Math.max(0, state.retransmissionCount() - previous.retransmissionCount());
         if (unsampledPacketCount + retransmissionCount > 0 && nowNanos - sampleNanos < MAX_SAMPLE_AGE_NANOS) {
             rate.recordPackets(nowNanos, unsampledPacketCount, retransmissionCount);
+        }
+        if (state.spuriousCount() > previous.spuriousCount() && nowNanos - sampleNanos < MAX_SAMPLE_AGE_NANOS) {
+            rate.recordSpuriousRetransmissions(state.spuriousCount() - previous.spuriousCount());
         }
         unsampledPacketCount = 0;
         sampleNanos = nowNanos;

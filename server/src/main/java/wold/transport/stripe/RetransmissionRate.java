@@ -28,14 +28,20 @@ public final class RetransmissionRate {
     private static final class DecayingCounts {
         double packetCount;
         double retransmissionCount;
+        double spuriousCount;
 
         void addSample(double decayFactor, long newPacketCount, long newRetransmissionCount) {
             packetCount = packetCount * decayFactor + newPacketCount;
             retransmissionCount = retransmissionCount * decayFactor + newRetransmissionCount;
+            spuriousCount *= decayFactor;
         }
 
         double computeRate() {
-            return Math.clamp((retransmissionCount - IGNORED_RETRANSMISSIONS) / Math.max(1, packetCount), 0, 1);
+            return computeRate(retransmissionCount);
+        }
+
+        double computeRate(double count) {
+            return Math.clamp((count - IGNORED_RETRANSMISSIONS) / Math.max(1, packetCount), 0, 1);
         }
     }
 
@@ -76,9 +82,18 @@ public final class RetransmissionRate {
         }
     }
 
+    /** The peer has received these twice. The evidence comes a round trip late, so only {@link #getSustainedRate} omits them. */
+    synchronized void recordSpuriousRetransmissions(long count) {
+        if (peerRate != null) {
+            peerRate.recordSpuriousRetransmissions(count);
+        }
+        sustained.spuriousCount += count;
+    }
+
     /** The catch-up after a heavy loss would otherwise travel in the smallest pieces, with the most parity. */
     private synchronized void discardSustainedLoss() {
         sustained.retransmissionCount = 0;
+        sustained.spuriousCount = 0;
     }
 
     /** A burst that overflows a queue causes as many retransmissions, but its packet rate is above the usual one. */
@@ -115,10 +130,10 @@ public final class RetransmissionRate {
         return peerRate != null ? peerRate.getExpectedRate() : Math.max(recent.computeRate(), sustained.computeRate());
     }
 
-    /** Returns the rate over about ten seconds. */
+    /** Returns the share of lost packets over about ten seconds. */
     public synchronized double getSustainedRate(long nowNanos) {
         recordPackets(nowNanos, 0, 0);
-        return sustained.computeRate();
+        return sustained.computeRate(sustained.retransmissionCount - sustained.spuriousCount);
     }
 
     /** Returns whether the link loses so many packets that the peer must be treated as lost. */

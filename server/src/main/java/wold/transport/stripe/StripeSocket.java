@@ -10,11 +10,13 @@ public interface StripeSocket {
      *
      * @param freePackets the unused part of the congestion window
      * @param retransmissionCount the total since the connection was opened
+     * @param spuriousCount those of them that the peer has reported as duplicates
      */
     record State(
             long unacknowledgedPackets,
             long freePackets,
             long retransmissionCount,
+            long spuriousCount,
             int packetBytes,
             long roundTripMicros) {}
 

@@ -118,6 +118,7 @@ final class ModelLink {
                     unacknowledgedPackets,
                     (long) windowPackets - unacknowledgedPackets,
                     retransmissionCount,
+                    0,
                     PACKET_BYTES,
                     (long) (roundTripMillis * 1000));
         }
