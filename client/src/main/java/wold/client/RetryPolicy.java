@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 public record RetryPolicy(int requestTimeoutMillis, int deadlineMillis, boolean usesBackoff) {
     public static final RetryPolicy DEFAULT = new RetryPolicy(1000, 5000, true);
 
-    /** The reply header that carries the server's retry slot, in milliseconds from now. */
+    /** The reply header that carries the server's hint: the milliseconds until the retry. */
     public static final String RETRY_AFTER_HEADER = "x-amz-retry-after";
 
     /** The value of {@code retryAfterMillis} for a reply without {@link #RETRY_AFTER_HEADER}. */
@@ -68,7 +68,8 @@ public record RetryPolicy(int requestTimeoutMillis, int deadlineMillis, boolean 
         int hintMillis = usesBackoff ? retryAfterMillis : NO_HINT;
         int jitterMillis = random.nextInt(1 + (failure.baseBackoffMillis << Math.min(retryCount, MAX_DOUBLINGS)));
         long delayMillis = switch (failure) {
-            // A retry slot is already spread among the contenders, so jitter would only miss it.
+            // The server spaces the hints of an item's writers by more than its conflict window. Jitter would undo
+            // that.
             case CONFLICT -> !usesBackoff ? 0 : hintMillis >= 0 ? hintMillis : jitterMillis;
             case IN_PROGRESS, THROTTLED, UNAVAILABLE -> (long) Math.max(hintMillis, 0) + jitterMillis;
         };

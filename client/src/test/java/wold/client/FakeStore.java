@@ -34,8 +34,8 @@ import software.amazon.awssdk.services.dynamodb.model.TransactionInProgressExcep
 final class FakeStore {
     enum Fault {
         CONFLICT,
-        /** A conflict whose retry slot is beyond every deadline, so the call ends after it. */
-        CONFLICT_WITH_LATE_SLOT,
+        /** A conflict whose retry hint is beyond every deadline, so the call ends after it. */
+        CONFLICT_WITH_LATE_HINT,
         KEY_CONFLICT,
         LOSE_REPLY,
         IN_PROGRESS,
@@ -160,7 +160,7 @@ final class FakeStore {
         Map<String, AttributeValue> keyItem =
                 request.transactItems().getLast().put().item();
         String key = keyItem.get(WoldClient.KEY_ATTRIBUTE).s();
-        boolean conflict = fault == Fault.CONFLICT || fault == Fault.CONFLICT_WITH_LATE_SLOT;
+        boolean conflict = fault == Fault.CONFLICT || fault == Fault.CONFLICT_WITH_LATE_HINT;
         String debitCode = conflict ? "TransactionConflict" : balance < 1 ? "ConditionalCheckFailed" : "None";
         String keyCode = fault == Fault.KEY_CONFLICT
                 ? "TransactionConflict"
@@ -172,7 +172,7 @@ final class FakeStore {
         }
         return TransactionCanceledException.builder()
                 .awsErrorDetails(describeError(
-                        "TransactionCanceledException", fault == Fault.CONFLICT_WITH_LATE_SLOT ? 999_999 : 0))
+                        "TransactionCanceledException", fault == Fault.CONFLICT_WITH_LATE_HINT ? 999_999 : 0))
                 .cancellationReasons(
                         CancellationReason.builder().code(debitCode).build(),
                         CancellationReason.builder()

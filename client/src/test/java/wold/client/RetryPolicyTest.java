@@ -31,7 +31,7 @@ class RetryPolicyTest {
     }
 
     @Test
-    void retriesAConflictInItsSlotAndElseWithCappedJitter() {
+    void retriesAConflictAtItsHintAndElseWithCappedJitter() {
         assertThat(drawDelays(Failure.CONFLICT, 3, 37)).containsExactly(37);
         assertThat(drawDelays(Failure.CONFLICT, 0, RetryPolicy.NO_HINT))
                 .startsWith(0)
@@ -47,7 +47,7 @@ class RetryPolicyTest {
     }
 
     @Test
-    void ignoresTheSlotWhenImpolite() {
+    void ignoresTheHintWithoutBackoff() {
         assertThat(new RetryPolicy(1000, 5000, false).decideRetry(Failure.CONFLICT, 2, 37, 0, random))
                 .isEqualTo(new Retry(0, true));
     }

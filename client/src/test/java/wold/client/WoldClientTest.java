@@ -65,7 +65,7 @@ class WoldClientTest {
     @Test
     void resolvesAKeyWithOneRequestAfterManyConflicts() {
         for (int conflictCount = 0; conflictCount < 90; conflictCount++) {
-            injectFaults(Fault.CONFLICT_WITH_LATE_SLOT);
+            injectFaults(Fault.CONFLICT_WITH_LATE_HINT);
             assertThat(startClient().writeTransaction("order-1", DEBIT)).isInstanceOf(Outcome.Unresolved.class);
         }
         assertThat(startClient().writeTransaction("order-1", DEBIT)).isEqualTo(COMMITTED);

@@ -87,6 +87,7 @@ class BenchCommandTest {
         "--variant single-table --client stock",
         "--key-type number --items 25 --rate 20 --history-rows 3 --statement-rate 20",
         "--key-type binary --item-bytes 2048 --history-rows 1 --statement-rate 20",
+        "--rate 100 --busy-merchant-rate 30",
         "--variant single-counter --clients 5"
     })
     void passesTheAuditInEachShape(String options) {

@@ -177,6 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
                 .add("members", plan.dataset().memberCount())
                 .add("merchants", plan.dataset().merchantCount())
                 .add("hot_merchants", plan.mix().hotMerchantCount())
+                .add("busy_merchant_rate", workload.busyPurchasesPerSecond)
                 .add("key_type", workload.keyType.toString())
                 .add("items", workload.fixedItemCount == 0 ? "mix" : workload.fixedItemCount)
                 .add("item_bytes", workload.itemBytes == 0 ? "standard" : workload.itemBytes)

@@ -46,6 +46,12 @@ final class WorkloadOptions {
             description = "Queries per second for all event rows of a member, over all generators.")
     int statementsPerSecond;
 
+    @Option(
+            names = "--busy-merchant-rate",
+            paramLabel = "N",
+            description = "Purchases per second, out of --rate, at one further merchant.")
+    int busyPurchasesPerSecond;
+
     @Option(names = "--variant", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
     Variant variant = Variant.STANDARD;
 
@@ -109,9 +115,14 @@ final class WorkloadOptions {
         int hotMerchantCount =
                 variant == Variant.SINGLE_COUNTER ? 1 : Math.max(1, ratePerSecond / TRANSACTIONS_PER_HOT_MERCHANT);
         int merchants = merchantCount != null ? merchantCount : Math.min(memberCount, 1_000_000);
-        checkRange(
-                "--merchants", merchants, TransactionFactory.getFirstOrdinaryMerchant(hotMerchantCount) + 1, 1 << 30);
         boolean isSingleCounter = variant == Variant.SINGLE_COUNTER;
+        var mix = new TransactionFactory.Mix(
+                hotMerchantCount,
+                variant == Variant.SKEWED_HOT,
+                isSingleCounter && fixedItemCount == 0 ? 4 : fixedItemCount,
+                isSingleCounter,
+                (double) busyPurchasesPerSecond / ratePerSecond);
+        checkRange("--merchants", merchants, mix.getFirstOrdinaryMerchant() + 1, 1 << 30);
         return new LoadPlan(
                 new Dataset(
                         tablePrefix,
@@ -121,11 +132,7 @@ final class WorkloadOptions {
                         keyType,
                         itemBytes,
                         historyRowsPerMember),
-                new TransactionFactory.Mix(
-                        hotMerchantCount,
-                        variant == Variant.SKEWED_HOT,
-                        isSingleCounter && fixedItemCount == 0 ? 4 : fixedItemCount,
-                        isSingleCounter),
+                mix,
                 createSchedule(phaseEndSeconds),
                 new RetryPolicy(
                         RetryPolicy.DEFAULT.requestTimeoutMillis(),
@@ -179,6 +186,9 @@ final class WorkloadOptions {
         checkRange("--members", memberCount, 500, Integer.MAX_VALUE - 100);
         checkRange("--history-rows", historyRowsPerMember, 0, 1_000_000);
         checkRange("--statement-rate, which cannot exceed --rate,", statementsPerSecond, 0, ratePerSecond);
+        checkRange(
+                "--busy-merchant-rate, which cannot exceed 80% of --rate,",
+                busyPurchasesPerSecond, 0, ratePerSecond * 4L / 5);
         checkRange("--clients", clientCount, 1, 100_000);
         checkRange("--hot-readers", hotReaderCount, 0, 10_000);
         checkRange("--operation-seconds", operationSeconds, 1, 3600);
@@ -204,6 +214,10 @@ final class WorkloadOptions {
         if (variant == Variant.SINGLE_COUNTER && statementsPerSecond > 0) {
             throw new BenchException(
                     "--variant single-counter has no arrival rate, so it cannot have a --statement-rate");
+        }
+        if (busyPurchasesPerSecond > 0 && (variant == Variant.SINGLE_COUNTER || fixedItemCount == 2)) {
+            throw new BenchException(
+                    "--busy-merchant-rate needs purchases at an arrival rate, so it cannot have --variant single-counter or --items 2");
         }
         if (!tablePrefix.matches("[A-Za-z0-9_.-]{0,200}")) {
             throw new BenchException(

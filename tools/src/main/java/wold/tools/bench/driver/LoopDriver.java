@@ -181,20 +181,6 @@ final class LoopDriver {
         delayedSteps.add(new DelayedStep(System.nanoTime() + MILLISECONDS.toNanos(delayMillis), step));
     }
 
-    /** Runs {@code step} on time and not in a tick, since a retry slot is only a few milliseconds wide. */
-    @SuppressWarnings("FutureReturnValueIgnored") // runStep reports a failure.
-    void runExactlyAfter(int delayMillis, Runnable step) {
-        pendingStepCount++;
-        client.getLoop()
-                .schedule(
-                        () -> {
-                            pendingStepCount--;
-                            runStep(step);
-                        },
-                        delayMillis,
-                        MILLISECONDS);
-    }
-
     private void runDueSteps(long nowNanos) {
         for (int count = 0;
                 count < MAX_ARRIVALS_PER_TICK

@@ -75,8 +75,6 @@ abstract sealed class ScheduledCall permits TransactionCall, ReadCall, Statement
                 } else if (failure == Failure.THROTTLED && driver.isLagging()) {
                     incrementCounter(Counter.DROPPED);
                     giveUp();
-                } else if (failure == Failure.CONFLICT && driver.policy.usesBackoff()) {
-                    driver.runExactlyAfter(delayMillis, () -> sendRequest(newToken));
                 } else {
                     driver.runLater(delayMillis, () -> sendRequest(newToken));
                 }

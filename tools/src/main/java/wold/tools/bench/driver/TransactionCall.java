@@ -122,7 +122,7 @@ final class TransactionCall extends ScheduledCall {
     }
 
     private void recordArrival(boolean isLate) {
-        driver.getInterval(driver.toRunMillis(arrivalNanos)).recordArrival(transaction.hot(), isLate);
+        driver.getInterval(driver.toRunMillis(arrivalNanos)).recordArrival(transaction.isHot(), isLate);
     }
 
     /** Learns the token's outcome for the audit. This cannot wait for the end of a run longer than the ledger's window. */
@@ -144,6 +144,10 @@ final class TransactionCall extends ScheduledCall {
 
     @Override
     Kind getKind() {
-        return transaction.hot() ? Kind.HOT : Kind.ORDINARY;
+        return switch (transaction.merchantKind()) {
+            case ORDINARY -> Kind.ORDINARY;
+            case HOT -> Kind.HOT;
+            case BUSY -> Kind.BUSY;
+        };
     }
 }

@@ -15,9 +15,10 @@ public final class Figures {
 
     public static void addFigures(Report report, RunResult result, Schedule schedule, List<String> sites) {
         Measurements measurements = result.measurements();
-        Series all = measurements.sumSites(Kind.ORDINARY, Kind.HOT);
+        Series all = measurements.sumSites(Kind.ORDINARY, Kind.HOT, Kind.BUSY);
         for (int site = 0; site < sites.size(); site++) {
-            addSeries(report, "site_" + sites.get(site), measurements.sumSite(site, Kind.ORDINARY, Kind.HOT));
+            addSeries(
+                    report, "site_" + sites.get(site), measurements.sumSite(site, Kind.ORDINARY, Kind.HOT, Kind.BUSY));
         }
         for (int site = 0; site < sites.size(); site++) {
             addSeries(report, "reads_" + sites.get(site), measurements.sumSite(site, Kind.READ));
@@ -29,6 +30,13 @@ public final class Figures {
         addSeries(report, "statements", measurements.sumSites(Kind.STATEMENT));
         addSeries(report, "ordinary", measurements.sumSites(Kind.ORDINARY));
         addSeries(report, "hot", measurements.sumSites(Kind.HOT));
+        Series busy = measurements.sumSites(Kind.BUSY);
+        if (busy.countArrivals() > 0) {
+            addSeries(report, "busy", busy);
+            report.addLine("busy")
+                    .addDecimal("commits_per_s", 1000.0 * busy.commitCount / schedule.measuredMillis(), 1);
+            addSeries(report, "others", measurements.sumSites(Kind.ORDINARY, Kind.HOT));
+        }
         Report.Line outcomes = report.addLine("outcomes")
                 .add("committed", all.commitCount)
                 .add("declined", all.declineCount)

@@ -19,6 +19,7 @@ public record Measurements(List<Series> series, long[] counts, Histogram schedul
     public enum Kind {
         ORDINARY,
         HOT,
+        BUSY,
         READ,
         STATEMENT
     }

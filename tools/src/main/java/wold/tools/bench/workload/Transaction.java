@@ -11,10 +11,17 @@ public record Transaction(
         int[] members,
         int[] amounts,
         int merchant,
-        boolean hot,
+        MerchantKind merchantKind,
         long eventIdHigh,
         long eventIdLow,
         long createdAtMillis) {
+
+    /** How many purchases the merchant gets. */
+    public enum MerchantKind {
+        ORDINARY,
+        HOT,
+        BUSY
+    }
 
     /** The item index of the merchant's status check in a purchase. */
     public static final int STATUS_ITEM_INDEX = 3;
@@ -26,6 +33,10 @@ public record Transaction(
 
     public static int getRowIndex(long eventIdLow) {
         return (int) eventIdLow & 0xff;
+    }
+
+    public boolean isHot() {
+        return merchantKind == MerchantKind.HOT;
     }
 
     public boolean isPurchase() {

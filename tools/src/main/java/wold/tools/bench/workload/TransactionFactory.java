@@ -2,6 +2,7 @@ package wold.tools.bench.workload;
 
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import wold.tools.bench.workload.Transaction.MerchantKind;
 
 /** Draws transactions with the workload's mix of sizes, members and merchants. Immutable. */
 public final class TransactionFactory {
@@ -13,6 +14,7 @@ public final class TransactionFactory {
     private final Mix mix;
     private final int runTag;
     private final double hotShareOfPurchases;
+    private final double busyShareOfPurchases;
     private final double[] cumulativeHotWeights;
 
     /**
@@ -20,23 +22,30 @@ public final class TransactionFactory {
      *
      * @param fixedItemCount the size of every transaction, or 0 for the standard distribution
      * @param onlyHot whether every transaction is a purchase at a hot merchant
+     * @param busyShare the share of all transactions that are purchases at one further merchant
      */
-    public record Mix(int hotMerchantCount, boolean zipf, int fixedItemCount, boolean onlyHot) {}
+    public record Mix(int hotMerchantCount, boolean zipf, int fixedItemCount, boolean onlyHot, double busyShare) {
+        public Mix(int hotMerchantCount, boolean zipf, int fixedItemCount, boolean onlyHot) {
+            this(hotMerchantCount, zipf, fixedItemCount, onlyHot, 0);
+        }
+
+        /** Returns the index of the first merchant after the hot ones and the busy one. */
+        public int getFirstOrdinaryMerchant() {
+            return Dataset.getActiveMerchant(hotMerchantCount + (busyShare > 0 ? 1 : 0));
+        }
+    }
 
     /** {@code runTag} has 24 bits, and tells this run's event rows from those of earlier runs. */
     public TransactionFactory(Dataset dataset, Mix mix, int runTag) {
         this.dataset = dataset;
         this.mix = mix;
         this.runTag = runTag;
-        hotShareOfPurchases = mix.onlyHot() ? 1 : HOT_SHARE / (mix.fixedItemCount() == 0 ? 1 - EARN_SHARE : 1);
+        double purchaseShare = mix.fixedItemCount() == 0 ? 1 - EARN_SHARE : 1;
+        hotShareOfPurchases = mix.onlyHot() ? 1 : HOT_SHARE / purchaseShare;
+        busyShareOfPurchases = mix.busyShare() / purchaseShare;
         cumulativeHotWeights = new double[mix.hotMerchantCount()];
         Arrays.setAll(cumulativeHotWeights, rank -> mix.zipf() ? 1.0 / (rank + 1) : 1.0);
         Arrays.parallelPrefix(cumulativeHotWeights, Double::sum);
-    }
-
-    /** Returns the index of the first merchant after the hot ones. */
-    public static int getFirstOrdinaryMerchant(int hotMerchantCount) {
-        return Dataset.getActiveMerchant(hotMerchantCount);
     }
 
     public Transaction createTransaction(RandomGenerator random, long wallMillis) {
@@ -53,13 +62,23 @@ public final class TransactionFactory {
         if (members.length > balanceCount) {
             members[balanceCount] = members[0];
         }
-        boolean hot = purchase && random.nextDouble() < hotShareOfPurchases;
-        int merchant = hot
-                ? drawHotMerchant(random)
-                : random.nextInt(getFirstOrdinaryMerchant(mix.hotMerchantCount()), dataset.merchantCount());
+        MerchantKind kind = purchase ? drawMerchantKind(random) : MerchantKind.ORDINARY;
+        int merchant = switch (kind) {
+            case ORDINARY -> random.nextInt(mix.getFirstOrdinaryMerchant(), dataset.merchantCount());
+            case HOT -> drawHotMerchant(random);
+            case BUSY -> Dataset.getActiveMerchant(mix.hotMerchantCount());
+        };
         long high = drawEventIdHigh(random);
         long low = drawEventIdLow(random) | ((long) runTag << 8);
-        return new Transaction(members, amounts, merchant, hot, high, low, wallMillis);
+        return new Transaction(members, amounts, merchant, kind, high, low, wallMillis);
+    }
+
+    private MerchantKind drawMerchantKind(RandomGenerator random) {
+        double quantile = random.nextDouble();
+        if (quantile < hotShareOfPurchases) {
+            return MerchantKind.HOT;
+        }
+        return quantile < hotShareOfPurchases + busyShareOfPurchases ? MerchantKind.BUSY : MerchantKind.ORDINARY;
     }
 
     /** An event id is a version 8 UUID: 90 random bits first, so that ids have no order, then 32 for tags and indexes. */

@@ -170,7 +170,7 @@ class AuditTest {
                         lost.members(),
                         lost.amounts(),
                         lost.merchant(),
-                        false,
+                        lost.merchantKind(),
                         lost.eventIdHigh() + 1,
                         lost.eventIdLow(),
                         0),
@@ -222,7 +222,8 @@ class AuditTest {
     @Test
     void findsANegativeBalanceThatItsEventRowsExplain() {
         runWorkload(false, KeyType.STRING);
-        var overdraft = new Transaction(new int[] {199}, new int[] {-100_000}, 5, false, 1, (long) RUN_TAG << 8, 0);
+        var overdraft = new Transaction(
+                new int[] {199}, new int[] {-100_000}, 5, Transaction.MerchantKind.ORDINARY, 1, (long) RUN_TAG << 8, 0);
         replies.recordCommit(overdraft);
         applyTransaction(overdraft, _ -> true);
         assertThat(auditStore()).singleElement().asString().startsWith("member 199 has the negative balance");
@@ -231,7 +232,8 @@ class AuditTest {
     @Test
     void findsAPurchaseAtASuspendedMerchant() {
         runWorkload(false, KeyType.STRING);
-        var purchase = new Transaction(new int[] {1}, new int[] {-1}, 199, false, 1, (long) RUN_TAG << 8, 0);
+        var purchase = new Transaction(
+                new int[] {1}, new int[] {-1}, 199, Transaction.MerchantKind.ORDINARY, 1, (long) RUN_TAG << 8, 0);
         replies.recordCommit(purchase);
         applyTransaction(purchase, _ -> true);
         assertThat(auditStore()).containsExactly("a purchase at suspended merchant 199 committed");

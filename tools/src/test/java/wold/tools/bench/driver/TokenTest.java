@@ -37,7 +37,7 @@ class TokenTest {
     }
 
     private static Transaction createPurchase(int member) {
-        return new Transaction(new int[] {member}, new int[] {-5}, 0, false, 1, 256, 0);
+        return new Transaction(new int[] {member}, new int[] {-5}, 0, Transaction.MerchantKind.ORDINARY, 1, 256, 0);
     }
 
     private Token createToken(int member) {

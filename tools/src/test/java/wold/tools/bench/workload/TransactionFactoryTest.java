@@ -35,18 +35,27 @@ class TransactionFactoryTest {
                 .hasSize(23)
                 .contains(2, 4, 25);
         assertThat(measureShare(all, Transaction::isPurchase)).isCloseTo(0.85, within(0.005));
-        assertThat(measureShare(all, Transaction::hot)).isCloseTo(0.02, within(0.001));
+        assertThat(measureShare(all, Transaction::isHot)).isCloseTo(0.02, within(0.001));
         assertThat(measureShare(all, drawn -> drawn.members()[0] < 1_200_000)).isCloseTo(0.8, within(0.005));
         assertThat(measureShare(
                         all, drawn -> IntStream.range(0, drawn.countItems()).anyMatch(drawn::mayFailCondition)))
                 .isCloseTo(0.01, within(0.001));
         assertThat(all.stream()
-                        .filter(Transaction::hot)
+                        .filter(Transaction::isHot)
                         .map(Transaction::merchant)
                         .distinct())
                 .hasSize(300)
                 .noneMatch(Dataset::isSuspended);
         assertThat(Transaction.getRunTag(all.getFirst().eventIdLow())).isEqualTo(0xffffff);
+    }
+
+    @Test
+    void givesTheBusyMerchantItsShareBesideTheHotOnes() {
+        List<Transaction> all = drawTransactions(new TransactionFactory.Mix(3, false, 0, false, 0.25));
+        assertThat(measureShare(all, drawn -> drawn.merchant() == 3)).isCloseTo(0.25, within(0.005));
+        assertThat(measureShare(all, Transaction::isHot)).isCloseTo(0.02, within(0.001));
+        assertThat(all)
+                .allMatch(drawn -> (drawn.merchant() == 3) == (drawn.merchantKind() == Transaction.MerchantKind.BUSY));
     }
 
     @Test
