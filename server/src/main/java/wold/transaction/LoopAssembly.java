@@ -48,6 +48,7 @@ import wold.transaction.participant.Participant;
 import wold.transaction.participant.PlainAttempts;
 import wold.transaction.participant.PlainWriter;
 import wold.transaction.participant.RecordResolver;
+import wold.transaction.participant.RecordScheduler;
 import wold.transaction.participant.Recorder;
 import wold.transaction.participant.TailItems;
 import wold.transaction.participant.VoteAdmission;
@@ -172,15 +173,14 @@ final class LoopAssembly {
         var outcomeQueries = new OutcomeQueries(
                 context, router, timers, markClock, admission, watermarks, memory, sender, items, windows);
         var reporter = new VoteReporter(context, timers, sender, spans, storage.getSyncHistory());
-        var resolver = new VoteResolver(context, sender, items);
-        var recorder = new Recorder(
+        var records = new RecordScheduler(
                 context,
-                admission,
                 memory,
                 items,
-                indexChanges,
                 writeSets,
-                new RecordResolver(scratch, windows, items, tokens, writeSets, reporter));
+                new RecordResolver(sender, scratch, windows, items, tokens, writeSets, reporter));
+        var resolver = new VoteResolver(context, sender, items, records);
+        var recorder = new Recorder(context, admission, memory, indexChanges, records);
         var voter = new Voter(
                 context,
                 markClock,
@@ -207,7 +207,7 @@ final class LoopAssembly {
                 items,
                 resolver,
                 voter,
-                recorder,
+                records,
                 voteSweeper,
                 outcomeQueries);
 

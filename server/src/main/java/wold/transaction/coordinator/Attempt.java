@@ -152,7 +152,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
     private Commitment commitment = Commitment.OPEN;
     /** Null unless a participant has sent a DelegationRequest. */
     @Nullable
-    LastAgent lastAgent;
+    Delegates delegates;
 
     int retryDelayMillis;
     /** The charge for its operations and the items in its outcome, until it is decided. */
@@ -411,14 +411,14 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         }
     }
 
-    /** From here on, the attempt commits if {@code decidingPart} casts a durable yes. */
-    void recordDelegation(Part decidingPart) {
+    /** From here on, the attempt commits if each delegate casts a durable yes. */
+    void recordDelegation() {
         checkTransition(
                 "delegate the decision",
                 phase == Phase.VOTING
                         && !isReleased()
                         && leader.isCommitted(index)
-                        && hasDurableYesVotesExcept(decidingPart));
+                        && hasDurableYesVotesExceptDelegates());
         commitment = Commitment.DELEGATED;
     }
 
@@ -428,7 +428,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
                 ? isFixedByVotes || (isReleased() && mayTimeOut())
                 : isFixedByVotes
                         && (newOutcome.isCommitted()
-                                ? !isReleased() && hasDurableYesVotesExcept(null)
+                                ? !isReleased() && hasDurableYesVotesExceptDelegates()
                                 : hasDurableNo());
         checkTransition("decide", outcome == null && isPermitted);
         enterDecidedPhase(newOutcome, newDecisionIndex);
@@ -451,7 +451,7 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         decisionIndex = newDecisionIndex;
         phase = Phase.DECIDED;
         operations = null;
-        lastAgent = null;
+        delegates = null;
     }
 
     private void checkTransition(String action, boolean isLegal) {
@@ -462,10 +462,10 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
         }
     }
 
-    /** Returns whether every participant except {@code excludedPart} has cast a durable yes. */
-    boolean hasDurableYesVotesExcept(@Nullable Part excludedPart) {
+    /** Returns whether every participant has cast a durable yes, or awaits its final Prepare. */
+    boolean hasDurableYesVotesExceptDelegates() {
         for (Part part : parts) {
-            if (!part.equals(excludedPart) && !(part.isDurable() && part.voteIndex != 0 && part.reasons.isEmpty())) {
+            if (!awaitsFinalPrepare(part) && !(part.isDurable() && part.voteIndex != 0 && part.reasons.isEmpty())) {
                 return false;
             }
         }
@@ -483,7 +483,11 @@ public final class Attempt extends ChainedTable.Entry<Attempt> implements Runnab
 
     /** Returns whether {@code part} has no vote, and its next Prepare waits for the votes of others. */
     boolean isPrepareWithheld(Part part) {
-        return part.state == Part.State.WITHHELD || (lastAgent != null && lastAgent.awaitsFinalPrepare(part));
+        return part.state == Part.State.WITHHELD || awaitsFinalPrepare(part);
+    }
+
+    private boolean awaitsFinalPrepare(Part part) {
+        return delegates != null && delegates.awaitsFinalPrepare(part);
     }
 
     /** Returns the origin of Begin with the highest epoch, because only the ledger record has the final one. */

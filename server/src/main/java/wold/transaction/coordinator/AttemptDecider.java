@@ -92,7 +92,7 @@ public final class AttemptDecider {
         }
         if (attempt.hasAllDurableVotes()) {
             attempt.leader.awaitCommit(attempt.index, () -> decideAttempt(attempt));
-        } else if (attempt.reportsTentative || attempt.isReleased() || attempt.lastAgent != null) {
+        } else if (attempt.reportsTentative || attempt.isReleased() || attempt.delegates != null) {
             prepares.sendWithheldPrepares(attempt);
             sendNoticeIfComplete(attempt);
         }

@@ -44,14 +44,13 @@ final class AttemptInspector {
 
     private static boolean answerInspection(Attempt attempt, Caller caller, Request.Inspect inspect) {
         List<Position> voteIds = attempt.listVoteIds();
+        Position openRequest = attempt.delegates == null ? null : attempt.delegates.findOpenRequest();
         if (attempt.hasFinalOutcome()) {
             attempt.leader.sendReply(caller, new Result.Votes(attempt.isCommitted() ? voteIds : List.of(), true, null));
         } else if (inspect.awaited() != Request.Inspect.Awaited.OUTCOME && voteIds.size() == attempt.parts.length) {
             attempt.leader.sendReply(caller, new Result.Votes(voteIds, false, null));
-        } else if (inspect.awaited() == Request.Inspect.Awaited.ALL_VOTES_OR_LAST_AGENT
-                && attempt.lastAgent != null
-                && attempt.lastAgent.lacksVote()) {
-            attempt.leader.sendReply(caller, new Result.Votes(voteIds, false, attempt.lastAgent.requestPosition));
+        } else if (inspect.awaited() == Request.Inspect.Awaited.ALL_VOTES_OR_LAST_AGENT && openRequest != null) {
+            attempt.leader.sendReply(caller, new Result.Votes(voteIds, false, openRequest));
         } else {
             return false;
         }

@@ -40,7 +40,14 @@ final class Part {
 
     List<Integer> writeUnits = List.of();
     State state = State.PREPARED;
-    /** Whether its request to be the last agent was declined. */
+    /** The {@code tailPosition} of its latest DelegationRequest. */
+    @Nullable
+    Position requestPosition;
+
+    /** The number of final Prepares that it has found stale. */
+    byte staleCount;
+
+    /** Whether its DelegationRequest was declined. */
     boolean delegationDeclined;
     /** Whether it marks hot items, and so votes after the earlier such participants and reports its tentative vote. */
     boolean hot;

@@ -1,5 +1,6 @@
 package wold.transaction.coordinator;
 
+import java.util.Objects;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.time.Clock;
@@ -10,10 +11,10 @@ import wold.transaction.support.RequestMemory;
 
 /**
  * Decides when each participant gets which Prepare. Without hot items, all get theirs at once. Participants with hot
- * items are prepared later, so that they hold their marks for less time or, as the last agent, not at all.
+ * items are prepared later, so that they hold their marks for less time or not at all.
  */
 public final class PrepareSender {
-    /** A last agent that has found this many final Prepares stale must vote on the next, with marks if necessary. */
+    /** A delegate that has found this many final Prepares stale must vote on the next, with marks if necessary. */
     private static final int MAX_FINAL_PREPARE_COUNT = 4;
 
     private final LoopContext context;
@@ -63,24 +64,24 @@ public final class PrepareSender {
 
     void handleDelegationRequest(Attempt attempt, Message.DelegationRequest request) {
         Part part = attempt.getPart(request.participantShard());
-        LastAgent agent = attempt.lastAgent;
+        Delegates delegates = attempt.delegates;
         if (part.isDurable() || part.delegationDeclined) {
             return;
         }
-
-        if (agent != null && part.equals(agent.part)) {
-            agent.requestPosition = request.tailPosition();
-            if (agent.finalPrepareCount > 0) {
-                part.delegationDeclined = ++agent.finalPrepareCount > MAX_FINAL_PREPARE_COUNT;
+        part.requestPosition = request.tailPosition();
+        if (delegates != null && delegates.containsPart(part)) {
+            if (delegates.isFinal()) {
+                part.delegationDeclined = ++part.staleCount >= MAX_FINAL_PREPARE_COUNT;
                 sendLaterPrepare(attempt, part);
             }
         } else if (attempt.isReleased() || part.voteIndex != 0) {
             part.delegationDeclined = true;
             sendLaterPrepare(attempt, part);
-        } else if (agent == null) {
-            attempt.lastAgent = new LastAgent(part, request);
         } else {
-            agent.addCandidate(part, request);
+            attempt.delegates = delegates == null ? new Delegates() : delegates;
+            // Peers divide the size limit, and abandon an attempt that exceeds a share.
+            attempt.delegates.addCandidate(
+                    part, request.weight(), request.acceptsPeers() && attempt.abandonedAttempt == null);
         }
         sendWithheldPrepares(attempt);
         context.reachFaultPoint("coordinator.afterDelegationRequest");
@@ -97,12 +98,12 @@ public final class PrepareSender {
                     : part.state == Part.State.WITHHELD && !awaitsOrderedVote(attempt)) {
                 part.state = Part.State.PREPARED;
                 sendDelayedPrepare(attempt, part);
-            } else if (attempt.isPrepareWithheld(part) && attempt.hasDurableYesVotesExcept(part)) {
-                attempt.leader.awaitCommit(attempt.index, () -> sendFinalPrepare(attempt, part));
             }
         }
         if (attempt.isReleased()) {
-            attempt.lastAgent = null;
+            attempt.delegates = null;
+        } else if (canSendFinalPrepares(attempt)) {
+            attempt.leader.awaitCommit(attempt.index, () -> sendFinalPrepares(attempt));
         }
     }
 
@@ -116,15 +117,23 @@ public final class PrepareSender {
         return false;
     }
 
-    private void sendFinalPrepare(Attempt attempt, Part part) {
-        LastAgent agent = attempt.lastAgent;
-        if (agent != null && agent.awaitsFinalPrepare(part)) {
-            attempt.recordDelegation(part);
-            agent.finalPrepareCount = 1;
+    private static boolean canSendFinalPrepares(Attempt attempt) {
+        Delegates delegates = attempt.delegates;
+        return delegates != null
+                && !delegates.isFinal()
+                && delegates.findOpenRequest() != null
+                && attempt.hasDurableYesVotesExceptDelegates();
+    }
+
+    private void sendFinalPrepares(Attempt attempt) {
+        if (canSendFinalPrepares(attempt)) {
+            attempt.recordDelegation();
             attempt.lastRoundNanos = batchClock.getNanos();
-            // A retry reaches this participant only after its other votes, too.
+            // A retry reaches these participants only after its other votes, too.
             attempt.retryLatencyMillis += (int) (timers.getNowMillis() - attempt.startMillis);
-            sendLaterPrepare(attempt, part);
+            for (Part part : Objects.requireNonNull(attempt.delegates).finalizeParts(attempt)) {
+                sendLaterPrepare(attempt, part);
+            }
             context.reachFaultPoint("coordinator.afterFinalPrepare");
         }
     }
@@ -134,19 +143,12 @@ public final class PrepareSender {
     }
 
     static Message.Prepare createPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind) {
-        LastAgent agent = attempt.lastAgent;
-        boolean isAgent = agent != null && part.equals(agent.part);
-        // A last agent that has voted on a copy of its first Prepare gets no final one.
+        Delegates delegates = attempt.delegates;
+        // A delegate that has voted on a copy of its first Prepare gets no final one.
         boolean mustVote = attempt.isReleased()
                 || part.delegationDeclined
-                || (agent != null && isAgent && agent.finalPrepareCount == 0);
-        Message.Delegation delegation = agent != null && isAgent && agent.finalPrepareCount > 0
-                ? new Message.Delegation(
-                        agent.requestPosition,
-                        attempt.getEpoch(),
-                        attempt.getTimestamp(),
-                        attempt.getRecordCount() - part.recordCount)
-                : null;
+                || (delegates != null && delegates.containsPart(part) && !delegates.isFinal());
+        Message.Delegation delegation = delegates == null ? null : delegates.createDelegation(part);
         return new Message.Prepare(
                 attempt.getId(),
                 attempt.getOperations(part),
@@ -164,10 +166,12 @@ public final class PrepareSender {
                 delegation);
     }
 
-    /** The other votes are cast, so the last agent's items, which can grow with each commit, get the rest of the limit. */
+    /** The other votes are cast, so the delegates' items, which can grow with each commit, share the rest of the limit. */
     private static int getFinalAllowance(Attempt attempt, Part part) {
         return (int) Math.max(
                 part.allowedBytes,
-                part.reportedBytes + RequestMemory.MAX_TRANSACTION_BYTES - attempt.sumReportedBytes());
+                part.reportedBytes
+                        + (RequestMemory.MAX_TRANSACTION_BYTES - attempt.sumReportedBytes())
+                                / Objects.requireNonNull(attempt.delegates).getPartCount());
     }
 }

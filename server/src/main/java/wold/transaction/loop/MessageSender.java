@@ -59,6 +59,7 @@ public final class MessageSender {
                 sendMessage(senderId, fromCoordinator.attempt().shard(), notLeader);
             case Message.ParticipantMessage fromParticipant ->
                 sendMessage(senderId, fromParticipant.participantShard(), notLeader);
+            case Message.PeerVote vote -> sendMessage(senderId, vote.shard(), notLeader);
             case Message.OrphanRelease release ->
                 sendMessage(senderId, release.attempt().shard(), notLeader);
         }

@@ -56,20 +56,29 @@ public final class HotItemPolicy {
                 windows.openWindow(operation.key(), prepare.attempt());
             }
         }
-        return new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), weight);
+        return new Message.DelegationRequest(
+                prepare.attempt(), leader.getTailPosition(), weight, hasRecordedItem(leader, prepare.operations()));
     }
 
-    /** Returns whether the final {@code prepare} is recorded. Otherwise its participant votes as a last agent. */
+    /** Returns whether the final {@code prepare} is recorded. Otherwise its participant votes at once, without peers as a last agent. */
     boolean needsRecord(ShardLeader leader, Message.Prepare prepare) {
-        // A record that this leader has inherited shows that cluster version 6 is active.
-        return prepare.delegation() != null
-                && leader.retainsVotesAfter(prepare.delegation().requestPosition())
-                && prepare.operations().stream()
-                        .map(Operation::key)
-                        .anyMatch(key -> leader.hasRecord(key)
-                                || (!conflictModes.isPipelined(key)
-                                        && contention.findHotItem(key) != null
-                                        && leader.isVersion6Active()));
+        Message.Delegation delegation = prepare.delegation();
+        if (delegation == null || !leader.retainsVotesAfter(delegation.requestPosition())) {
+            return false;
+        }
+        return prepare.hasPeers()
+                ? delegation.peers().orderKey() > RecordQueue.findLastOrderKey(leader, prepare.operations())
+                : hasRecordedItem(leader, prepare.operations());
+    }
+
+    /** An inherited record shows that cluster version 6 is active, even before this node's map does. */
+    private boolean hasRecordedItem(ShardLeader leader, List<Operation> operations) {
+        return operations.stream()
+                .map(Operation::key)
+                .anyMatch(key -> leader.hasRecord(key)
+                        || (!conflictModes.isPipelined(key)
+                                && contention.findHotItem(key) != null
+                                && leader.isVersion6Active()));
     }
 
     /** Keeps the items hot whose unresolved records the record of {@code operations} is about to follow. */
@@ -146,9 +155,9 @@ public final class HotItemPolicy {
     private boolean hasExclusiveConflict(ShardLeader leader, Message.Prepare prepare) {
         for (Operation operation : prepare.operations()) {
             Position holder = windows.findHolder(operation.key());
+            Mark mark = items.findConflictingMark(leader, operation);
             if ((holder != null && !holder.equals(prepare.attempt()))
-                    || (!conflictModes.isPipelined(operation.key())
-                            && items.findConflictingMark(leader, operation) != null)) {
+                    || (mark != null && (mark.isRecorded() || !conflictModes.isPipelined(operation.key())))) {
                 return true;
             }
         }

@@ -75,6 +75,11 @@ public sealed class Mark permits Vote {
         return resolution == Resolution.PENDING;
     }
 
+    /** Returns whether it is the vote of a record. */
+    boolean isRecorded() {
+        return false;
+    }
+
     /** Returns whether it is installed in the tail state although its transaction has not yet committed. */
     boolean isUncommittedInstall() {
         return false;

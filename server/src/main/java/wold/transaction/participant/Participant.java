@@ -29,7 +29,7 @@ public final class Participant {
     private final MessageSender sender;
     private final TailItems items;
     private final Voter voter;
-    private final Recorder recorder;
+    private final RecordScheduler records;
     private final VoteResolver resolver;
     private final VoteSweeper sweeper;
     private final OutcomeQueries outcomeQueries;
@@ -43,7 +43,7 @@ public final class Participant {
             TailItems items,
             VoteResolver resolver,
             Voter voter,
-            Recorder recorder,
+            RecordScheduler records,
             VoteSweeper sweeper,
             OutcomeQueries outcomeQueries) {
         this.context = context;
@@ -54,7 +54,7 @@ public final class Participant {
         this.items = items;
         this.resolver = resolver;
         this.voter = voter;
-        this.recorder = recorder;
+        this.records = records;
         this.sweeper = sweeper;
         this.outcomeQueries = outcomeQueries;
     }
@@ -80,6 +80,7 @@ public final class Participant {
                     stored.vote().reasons(),
                     nowNanos);
             vote.entryIndex = stored.entryIndex();
+            vote.minEpoch = stored.minEpoch();
             vote.resolution = stored.resolution();
             vote.recordCount = stored.vote().recordCount();
             items.addInheritedMark(
@@ -92,12 +93,12 @@ public final class Participant {
         }
         // A repeated Prepare gets the report of an inherited vote.
         leader.tentativeMarkCount = 0;
-        recorder.recoverRecords(leader);
+        records.recoverRecords(leader);
     }
 
     /** The leader's term has ended. */
     public void discardVotes(ShardLeader leader) {
-        recorder.discardRecords(leader);
+        records.discardRecords(leader);
         sweeper.discardMarks(leader);
     }
 
@@ -132,23 +133,31 @@ public final class Participant {
     }
 
     public void handleOrphanRelease(ShardLeader leader, Message.OrphanRelease release) {
-        if (!awaitRecord(leader, release.attempt(), () -> handleOrphanRelease(leader, release))) {
-            outcomeQueries.recordFinishedAttempt(release.attempt());
+        if (awaitRecord(leader, release.attempt(), () -> handleOrphanRelease(leader, release))) {
+            return;
+        }
+        outcomeQueries.recordFinishedAttempt(release.attempt());
+        if (RecordQueue.findByAttempt(leader, release.attempt()) == null) {
             resolver.handleOrphanRelease(leader, release);
+        } else {
+            // The attempt may have committed under a later leader. A deposed one would then evaluate the next record
+            // without it.
+            leader.awaitConfirmation(() -> resolver.handleOrphanRelease(leader, release));
         }
     }
 
-    /** Returns whether {@code attempt} has an unresolved record. If so, {@code handler} runs once that has become a vote. */
+    public void handlePeerVote(ShardLeader leader, Message.PeerVote vote) {
+        records.handlePeerVote(leader, vote);
+    }
+
+    /** Returns whether {@code attempt} has a record without a vote. If so, {@code handler} runs once it has one. */
     private static boolean awaitRecord(ShardLeader leader, Position attempt, Runnable handler) {
         PendingRecord pending = RecordQueue.findByAttempt(leader, attempt);
-        if (pending != null) {
-            pending.addListener(() -> {
-                if (leader.isServing()) {
-                    handler.run();
-                }
-            });
+        if (pending == null || pending.vote != null) {
+            return false;
         }
-        return pending != null;
+        pending.addVoteListener(handler);
+        return true;
     }
 
     /** A new vote waits for a starving page, because it could become durable before a distant coordinator answers. */
@@ -203,7 +212,7 @@ public final class Participant {
                         vote.reasons,
                         vote.writeUnits,
                         vote.resolution == Resolution.RELEASED,
-                        leader.getEpoch(vote.index),
+                        vote.getEpoch(),
                         vote.timestamp,
                         vote.recordCount);
         leader.awaitCommit(() -> sender.sendMessage(senderId, attempt.shard(), answer));

@@ -2,24 +2,43 @@ package wold.transaction.participant;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.runtime.PeerStatus;
 import wold.transaction.protocol.Caller;
+import wold.transaction.protocol.Message;
 import wold.transaction.protocol.OperationRecord;
+import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
 
 /** A record in a leader's tail state, from its append until its result is appended. */
 public final class PendingRecord {
+    enum Phase {
+        /** It has not committed, or a read postpones it. */
+        APPENDED,
+        /** It is evaluated once it has no predecessor. */
+        DUE,
+        LOADING,
+        /** It has a vote, whose marks wait for the peers. */
+        EVALUATED,
+        RESOLVED
+    }
+
     final ShardLeader leader;
     final long term;
     final long index;
     final OperationRecord record;
+    Phase phase = Phase.APPENDED;
 
-    /** The next record of each of its items. One that shares several items occurs once for each. */
-    final List<PendingRecord> successors = new ArrayList<>(2);
+    /** That of the record, or without peers the highest one of its predecessors. */
+    long orderKey;
 
-    /** Its unresolved predecessors, plus one until it has committed and no read postpones it. */
-    int blockerCount = 1;
+    /** The timestamp of its vote, and a lower bound of its epoch. Its predecessors can raise both. */
+    long timestamp;
+
+    int minEpoch;
 
     /** Null unless the attempt reports its capacity units. */
     final @Nullable CapacityMeter meter;
@@ -30,21 +49,31 @@ public final class PendingRecord {
     /** Its charge to the budget of final votes. */
     int reservedBytes;
 
-    /** The node that last sent its Prepare. */
-    int coordinatorId = PeerStatus.NO_NODE;
-
-    /** The {@code writerId} of its Prepare, and when that arrived. Both are 0 if it is inherited. */
-    int writerId;
-
-    long requestNanos;
-
     /** When this leader appended or inherited it. */
     long createdNanos;
 
-    /** The sender of a plain write, unless it is inherited. */
+    /** The node that last sent its Prepare. */
+    int coordinatorId = PeerStatus.NO_NODE;
+
+    /** Its Prepare, or the sender of its plain write. Both are null if it is inherited. */
+    @Nullable
+    PrepareTask task;
+
     @Nullable
     Caller caller;
 
+    /** Appends a rejection of its Prepare or plain write with the given reasons. Null if it is inherited. */
+    @Nullable
+    Consumer<List<Reason>> appendRejection;
+
+    /** Set by the evaluation of an attempt's record. */
+    @Nullable
+    Vote vote;
+
+    /** The durable votes of its peers. */
+    final Map<Integer, Message.PeerVote> peerVotesByShard = new TreeMap<>();
+
+    private final List<Runnable> voteListeners = new ArrayList<>(0);
     private final List<Runnable> listeners = new ArrayList<>(0);
 
     PendingRecord(ShardLeader leader, long term, long index, OperationRecord record) {
@@ -52,6 +81,8 @@ public final class PendingRecord {
         this.term = term;
         this.index = index;
         this.record = record;
+        orderKey = record.peers().orderKey();
+        timestamp = record.timestamp();
         meter = record.measuresUnits() ? new CapacityMeter(record.operations()) : null;
     }
 
@@ -60,9 +91,13 @@ public final class PendingRecord {
         return term < leader.term;
     }
 
-    /** Returns whether a read must include its result: it is inherited, or in a snapshot that precedes every later read. */
+    /** Returns whether a read must include its result: it is inherited, or can be in a snapshot that precedes every later read. */
     boolean isDisclosed() {
         return isInherited() || (leader.hasOpenSnapshot && leader.getEpoch(Long.MAX_VALUE) != leader.getEpoch(index));
+    }
+
+    int getEpoch() {
+        return Math.max(minEpoch, leader.getEpoch(index));
     }
 
     /** Runs {@code listener} once the result is appended, before the next record of its items is evaluated; or when the term ends. */
@@ -70,7 +105,18 @@ public final class PendingRecord {
         listeners.add(listener);
     }
 
+    /** Runs {@code listener} once the attempt has a vote, unless the term ends first. */
+    void addVoteListener(Runnable listener) {
+        voteListeners.add(listener);
+    }
+
+    /** Runs the listeners that the current phase makes due. */
     void runListeners() {
-        listeners.forEach(Runnable::run);
+        while (leader.isServing() && !voteListeners.isEmpty()) {
+            voteListeners.removeFirst().run();
+        }
+        while (phase == Phase.RESOLVED && !listeners.isEmpty()) {
+            listeners.removeFirst().run();
+        }
     }
 }

@@ -273,7 +273,9 @@ public final class PlainWriter {
                 leader,
                 caller,
                 write.operation(),
-                ledgerKey == null ? null : new OperationRecord.LedgerKey(ledgerKey, payload, origin));
+                ledgerKey == null ? null : new OperationRecord.LedgerKey(ledgerKey, payload, origin),
+                _ -> appendWrite(
+                        leader, caller, write, ledgerKey, payload, WriteSet.createRejection(1, Reason.CONFLICT)));
         countUntilCommit(leader);
     }
 

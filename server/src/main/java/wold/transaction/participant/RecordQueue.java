@@ -1,12 +1,15 @@
 package wold.transaction.participant;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wold.expression.WritePrograms;
@@ -18,27 +21,26 @@ import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Request;
 import wold.transaction.replica.ShardLeader;
 
-/** The unresolved records of one leader, of which there is at least one. The records of an item are resolved in log order. */
+/** The unresolved records of one leader, of which there is at least one. The records of an item are evaluated in log order. */
 public final class RecordQueue {
     private final SequencedSet<PendingRecord> records = new LinkedHashSet<>();
-    private final Map<ItemKey, PendingRecord> lastRecordByKey = new HashMap<>();
+    private final Map<ItemKey, ArrayDeque<PendingRecord>> recordsByKey = new HashMap<>();
     private final Map<Position, PendingRecord> recordsByAttempt = new HashMap<>();
     private final Map<Digest, PendingRecord> recordsByLedgerKey = new HashMap<>();
 
     private RecordQueue() {}
 
-    /** Adds the newest record of its leader, and makes it the successor of the last record of each of its items. */
+    /** Adds the newest record of its leader. */
     static void addRecord(PendingRecord pending) {
         RecordQueue queue = Objects.requireNonNullElseGet(pending.leader.records, RecordQueue::new);
         pending.leader.records = queue;
         queue.records.add(pending);
         OperationRecord record = pending.record;
+        pending.orderKey = Math.max(pending.orderKey, findLastOrderKey(pending.leader, record.operations()));
         for (Operation operation : record.operations()) {
-            PendingRecord predecessor = queue.lastRecordByKey.put(new ItemKey(operation.key()), pending);
-            if (predecessor != null) {
-                predecessor.successors.add(pending);
-                pending.blockerCount++;
-            }
+            queue.recordsByKey
+                    .computeIfAbsent(new ItemKey(operation.key()), _ -> new ArrayDeque<>(2))
+                    .add(pending);
         }
         if (record.attempt() != null) {
             queue.recordsByAttempt.put(record.attempt(), pending);
@@ -52,7 +54,14 @@ public final class RecordQueue {
         RecordQueue queue = Objects.requireNonNull(pending.leader.records);
         queue.records.remove(pending);
         OperationRecord record = pending.record;
-        record.operations().forEach(operation -> queue.lastRecordByKey.remove(new ItemKey(operation.key()), pending));
+        for (Operation operation : record.operations()) {
+            ArrayDeque<PendingRecord> itemRecords = queue.getItemRecords(operation);
+            itemRecords.remove(pending);
+            if (itemRecords.isEmpty()) {
+                queue.recordsByKey.remove(new ItemKey(operation.key()));
+            }
+        }
+        pending.phase = PendingRecord.Phase.RESOLVED;
         queue.recordsByAttempt.remove(record.attempt());
         if (record.ledgerKey() != null) {
             queue.recordsByLedgerKey.remove(record.ledgerKey().key());
@@ -99,8 +108,53 @@ public final class RecordQueue {
         return pending != null && pending.isDisclosed();
     }
 
+    /** Returns the highest order key among the records of the items of {@code operations}, or 0. */
+    static long findLastOrderKey(ShardLeader leader, List<Operation> operations) {
+        long orderKey = 0;
+        for (Operation operation : operations) {
+            PendingRecord last = leader.records == null ? null : leader.records.findLastRecord(operation.key());
+            orderKey = last == null ? orderKey : Math.max(orderKey, last.orderKey);
+        }
+        return orderKey;
+    }
+
+    /** Returns the oldest record of the item of {@code operation}, which is one of {@code pending}. */
+    static PendingRecord getFirstRecord(PendingRecord pending, Operation operation) {
+        return Objects.requireNonNull(pending.leader.records)
+                .getItemRecords(operation)
+                .getFirst();
+    }
+
+    /** Returns the next record of each item of {@code pending}. */
+    static List<PendingRecord> listSuccessors(PendingRecord pending) {
+        RecordQueue queue = Objects.requireNonNull(pending.leader.records);
+        return pending.record.operations().stream()
+                .flatMap(operation -> queue.getItemRecords(operation).stream()
+                        .filter(other -> other.index > pending.index)
+                        .limit(1))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns {@code pending} and all records that follow it through any chain of items, newest first. */
+    static List<PendingRecord> listDependents(PendingRecord pending) {
+        var dependents = new TreeSet<PendingRecord>(Comparator.comparingLong(other -> -other.index));
+        for (var unvisited = new ArrayDeque<>(List.of(pending)); !unvisited.isEmpty(); ) {
+            PendingRecord next = unvisited.remove();
+            if (dependents.add(next)) {
+                unvisited.addAll(listSuccessors(next));
+            }
+        }
+        return List.copyOf(dependents);
+    }
+
     public @Nullable PendingRecord findLastRecord(byte[] key) {
-        return lastRecordByKey.get(new ItemKey(key));
+        ArrayDeque<PendingRecord> itemRecords = recordsByKey.get(new ItemKey(key));
+        return itemRecords == null ? null : itemRecords.getLast();
+    }
+
+    private ArrayDeque<PendingRecord> getItemRecords(Operation operation) {
+        return Objects.requireNonNull(recordsByKey.get(new ItemKey(operation.key())));
     }
 
     public long getFirstIndex() {

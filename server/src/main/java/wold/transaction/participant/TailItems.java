@@ -178,16 +178,11 @@ public final class TailItems {
         resolveMark(mark, Resolution.INSTALLED, installIndex);
     }
 
-    /** Adds the vote of a record, and installs the changes of {@code writeSet} if it is a yes. Its checks may coexist with shared marks. */
+    /** Adds the vote of a record, which marks the items of {@code writeSet} if it is a yes. Its checks may coexist with shared marks. */
     void addRecordedVote(Vote vote, WriteSet writeSet) {
-        boolean isYes = vote.isPending();
-        vote.changes = isYes ? writeSet.listChanges() : null;
-        addMark(vote, isYes ? writeSet.effects : List.of(), true);
+        vote.changes = vote.isPending() ? writeSet.listChanges() : null;
+        addMark(vote, vote.isPending() ? writeSet.effects : List.of(), true);
         VoteTable.addVote(vote.leader, vote.getAttempt());
-        vote.resolvedIndex = vote.entryIndex;
-        if (isYes) {
-            resolveMark(vote, Resolution.INSTALLED, vote.entryIndex);
-        }
     }
 
     /** The checks of an inherited vote are shared in any table, since its mode may have changed. */

@@ -38,6 +38,13 @@ public final class Vote extends Mark {
 
     /** The index by which later entries refer to it: its own, or that of the result of its record. */
     long entryIndex;
+
+    /** Its record, until the result of that is appended. */
+    @Nullable
+    PendingRecord record;
+
+    /** The epoch that the predecessors of its record have passed on. */
+    int minEpoch;
     /** Whether the coordinator was told of it before it was durable. */
     boolean reportedTentative;
 
@@ -117,8 +124,13 @@ public final class Vote extends Mark {
                 && (attemptTerm < prepare.attempt().term() || (abandoned != null && attemptIndex < abandoned.index()));
     }
 
+    @Override
     boolean isRecorded() {
-        return entryIndex != index;
+        return record != null || entryIndex != index;
+    }
+
+    int getEpoch() {
+        return Math.max(minEpoch, leader.getEpoch(index));
     }
 
     boolean isAttemptDecided(Watermarks watermarks) {

@@ -50,7 +50,7 @@ public final class VoteReporter {
                         vote.reasons,
                         vote.writeUnits,
                         vote.retryDelayMillis,
-                        vote.leader.getEpoch(vote.index),
+                        vote.getEpoch(),
                         vote.timestamp,
                         vote.recordCount));
     }

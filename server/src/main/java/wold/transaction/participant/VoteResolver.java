@@ -14,8 +14,10 @@ public final class VoteResolver {
 
     private final MessageSender sender;
     private final TailItems items;
+    private final RecordScheduler records;
 
-    public VoteResolver(LoopContext context, MessageSender sender, TailItems items) {
+    public VoteResolver(LoopContext context, MessageSender sender, TailItems items, RecordScheduler records) {
+        this.records = records;
         this.context = context;
 
         this.sender = sender;
@@ -67,6 +69,9 @@ public final class VoteResolver {
 
     /** {@code epoch} is the highest snapshot epoch among the attempt's votes. */
     private void installVote(Vote vote, int epoch, long commitTimestamp, int recordCount, boolean drop) {
+        if (vote.record != null) {
+            records.resolveRecord(vote.record, new RecordResolver.Commit(epoch, commitTimestamp, recordCount));
+        }
         if (epoch != 0 && vote.isPending()) {
             vote.leader.snapshot.prepareInstall(vote.index, vote.getChanges(), epoch);
         }
@@ -79,8 +84,11 @@ public final class VoteResolver {
     }
 
     private void resolveVote(Vote vote, Resolution resolution, boolean drop, long timestampDelta, int recordCount) {
+        if (vote.record != null) {
+            records.resolveRecord(vote.record, null);
+        }
         boolean wasPending = vote.isPending();
-        if (!wasPending && !drop) {
+        if (vote.dropped || (!wasPending && !drop)) {
             return;
         }
         long index = vote.leader.appendCommand(

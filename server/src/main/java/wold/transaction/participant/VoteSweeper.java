@@ -1,5 +1,6 @@
 package wold.transaction.participant;
 
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.agrona.collections.LongArrayList;
 import wold.runtime.LoopContext;
@@ -57,7 +58,10 @@ public final class VoteSweeper {
         prefetchSum += sum;
         leader.marks.sweepElements(this::removeIfFinished);
         if (!droppedIndexes.isEmpty()) {
-            leader.appendCommand(new Command.DropVotes(droppedIndexes.toLongArray()), false);
+            long[] indexes = droppedIndexes.toLongArray();
+            // Records with peers are not resolved in the order of their votes.
+            Arrays.sort(indexes);
+            leader.appendCommand(new Command.DropVotes(indexes), false);
             droppedIndexes.clear();
             context.reachFaultPoint("participant.afterDropAppended");
         }

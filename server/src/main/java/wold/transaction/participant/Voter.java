@@ -174,7 +174,7 @@ public final class Voter {
         // This may be a late copy for an attempt that has committed with a vote that is now dropped. Only a coordinator
         // that still waits for the vote answers a new request.
         context.reachFaultPoint("participant.afterStaleFinalPrepare");
-        return new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), 0);
+        return new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), 0, false);
     }
 
     /** Evaluates the operations and votes, unless {@code task} must run again or its Prepare must be repeated. */
@@ -186,6 +186,11 @@ public final class Voter {
             leader.snapshot.observeEpoch(delegation.epoch());
         }
 
+        if (task.prepare.hasPeers() && !admission.hasFinalVoteMemory()) {
+            // The records of its peers may hold that memory until this vote.
+            castAbandoningVote(task);
+            return;
+        }
         if (leader.predictionHolds != null
                 && operations.stream().anyMatch(operation -> PredictionHolds.delaysOperation(leader, operation))
                 && waiters.awaitInterval(operations, task)) {
@@ -198,14 +203,20 @@ public final class Voter {
                 && writeSets.admitRecord(leader, operations)) {
             if (admission.hasFinalVoteMemory()) {
                 hotItems.recordAvoidedConflicts(leader, operations);
-                recorder.recordPrepare(task, delegation, assignTimestamp(leader, delegation));
+                recorder.recordPrepare(
+                        task, delegation, assignTimestamp(leader, delegation), reasons -> castNoVote(task, reasons));
             }
             return;
         }
         PendingRecord inherited = RecordQueue.findInherited(leader, operations);
         if (inherited != null) {
-            // Its attempt may have been reported, so it proves no conflict. Without memory, the Prepare is repeated.
-            waiters.awaitRecord(inherited, operations, task);
+            // Its attempt may have been reported, so it proves no conflict. It can also wait for an attempt that has no
+            // timeout.
+            if (delegation != null || task.prepare.replacesVote()) {
+                castAbandoningVote(task);
+            } else {
+                waiters.awaitRecord(inherited, operations, task);
+            }
             return;
         }
         windows.closeWindows(task.prepare.attempt(), operations);
@@ -241,7 +252,7 @@ public final class Voter {
         Vote vote = addVote(task, index, timestamp, List.of(), writeSet.effects);
         vote.writeUnits = writeUnits;
         vote.recordCount = writeSet.recordCount;
-        if (delegation != null && leader.retainsVotesAfter(delegation.requestPosition())) {
+        if (delegation != null && !prepare.hasPeers() && leader.retainsVotesAfter(delegation.requestPosition())) {
             resolver.installFinalVote(vote, delegation.recordCount() + vote.recordCount);
             hotItems.recordFinalVote(vote, prepare.operations());
         }
@@ -278,7 +289,9 @@ public final class Voter {
         ShardLeader leader = task.leader;
         Message.Prepare prepare = task.prepare;
         List<Operation> operations = prepare.operations();
-        Mark entryMark = prepare.released() ? null : writeSets.findEntryMark(leader, operations, writeSet);
+        // A wait beside the records of peers could close a cycle.
+        Mark entryMark =
+                prepare.released() || prepare.hasPeers() ? null : writeSets.findEntryMark(leader, operations, writeSet);
         if (entryMark != null && mayWaitFor(prepare.attempt(), entryMark)) {
             // The holder has ended at the item, or one of the two attempts conflicts there. Without memory, the Prepare
             // is repeated.

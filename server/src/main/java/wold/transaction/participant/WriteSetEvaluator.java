@@ -29,15 +29,17 @@ import wold.transaction.support.RequestMemory;
 /** Checks the operations of votes and plain writes against a leader's marks and fences, and passes their items to {@link ItemEvaluator}. */
 @SuppressWarnings("ReferenceEquality")
 public final class WriteSetEvaluator {
-    /** Decides what conflicts with a writer, besides marks. */
+    /** Decides what conflicts with a writer, besides the marks of ordinary votes. */
     enum WriterKind {
         /** Unresolved records and conflict windows. */
         VOTE,
+        /** Nothing, since the marks of earlier records can end before its evaluation. */
+        RECORD,
         /** Unresolved records. Its first Prepare has passed the conflict windows. */
         FINAL_VOTE,
-        /** Nothing, since its result is never installed without a record. */
+        /** The marks of records. Its result is never installed. */
         NON_MARKING,
-        /** Conflict windows. If its item has an unresolved record, the result is only a prediction. */
+        /** The marks of records, and conflict windows. If its item has an unresolved record, the result is only a prediction. */
         PLAIN_WRITE
     }
 
@@ -112,7 +114,7 @@ public final class WriteSetEvaluator {
         for (Operation operation : operations) {
             int hash = items.hashKey(operation.key());
             Item item = ItemMarks.findItem(leader.marks, operation.key(), hash);
-            if (findRejection(leader, operation, WriterKind.NON_MARKING, hash, item) != null) {
+            if (findRejection(leader, operation, WriterKind.RECORD, hash, item) != null) {
                 return false;
             }
         }
@@ -133,7 +135,9 @@ public final class WriteSetEvaluator {
             evaluator.evaluateOperation(
                     record, operation, oldItem, items.hashKey(key), record.attempt() != null, writeSet);
             if (record.attempt() != null && writeSet.itemBytes > record.allowedBytes()) {
-                return WriteSet.createRejection(record.operations().size(), Reason.TOO_LARGE);
+                // Peers have only shares of the allowance, which the token's next attempt does not divide.
+                return WriteSet.createRejection(
+                        record.operations().size(), record.peers().isEmpty() ? Reason.TOO_LARGE : Reason.WRONG_SHARD);
             }
         }
         writeSet.appendLocalEntries();
@@ -149,17 +153,22 @@ public final class WriteSetEvaluator {
     private @Nullable Reason findRejection(
             ShardLeader leader, Operation operation, WriterKind kind, int hash, @Nullable Item item) {
         byte[] key = operation.key();
-        boolean isMarked = items.findConflictingMark(leader, operation, hash, item) != null
-                || switch (kind) {
-                    case VOTE -> leader.hasRecord(key) || windows.findHolder(key) != null;
-                    case FINAL_VOTE -> leader.hasRecord(key);
-                    case NON_MARKING -> false;
-                    case PLAIN_WRITE -> windows.findHolder(key) != null;
-                };
+        Mark mark = items.findConflictingMark(leader, operation, hash, item);
+        boolean isMarked = switch (kind) {
+            case VOTE -> mark != null || leader.hasRecord(key) || windows.findHolder(key) != null;
+            case RECORD ->
+                mark != null
+                        && !(mark.isRecorded()
+                                && ItemMarks.listSharedMarks(leader.marks, key, hash).stream()
+                                        .allMatch(Mark::isRecorded));
+            case FINAL_VOTE -> mark != null || leader.hasRecord(key);
+            case NON_MARKING -> mark != null;
+            case PLAIN_WRITE -> mark != null || windows.findHolder(key) != null;
+        };
         if (KeyLayout.isGlobalEntry(key)) {
             // The item's participant rejects a deleted table, and a change of a dropped index is not installed.
             if (isMarked) {
-                return ItemEvaluator.isUniqueEntry(leader, key) ? Reason.CONFLICT : Reason.STALE_ENTRIES;
+                return getConflictReason(leader, key);
             }
             return claimsKeyOfLostIndex(leader, operation) ? Reason.STALE_ENTRIES : null;
         }
@@ -169,6 +178,13 @@ public final class WriteSetEvaluator {
             return Reason.TABLE_DELETED;
         }
         return isMarked || applyReservation(operation) ? Reason.CONFLICT : null;
+    }
+
+    /** Another writer of a non-unique entry has had the same item, so that item's participant reports any conflict. */
+    static Reason getConflictReason(ShardLeader leader, byte[] key) {
+        return KeyLayout.isGlobalEntry(key) && !ItemEvaluator.isUniqueEntry(leader, key)
+                ? Reason.STALE_ENTRIES
+                : Reason.CONFLICT;
     }
 
     /** The key's owner is then unknown, so the write gets no outcome until it is sent with the rebuilt index. */
@@ -233,7 +249,18 @@ public final class WriteSetEvaluator {
         }
     }
 
-    void appendBeforeImage(ShardLeader leader, byte[] key, byte @Nullable [] oldItem) {
+    /** A record that the open snapshot can still include has the image of a vote before the cut. */
+    void appendRecordImage(PendingRecord pending, byte[] key, byte @Nullable [] oldItem) {
+        ShardLeader leader = pending.leader;
+        if (pending.getEpoch() == leader.snapshot.getState().epoch()) {
+            appendBeforeImage(leader, key, oldItem);
+        } else {
+            leader.snapshot.appendPreCutImage(key, oldItem);
+            reserveImageMemory(leader, PayloadSizes.getItemBytes(oldItem));
+        }
+    }
+
+    private void appendBeforeImage(ShardLeader leader, byte[] key, byte @Nullable [] oldItem) {
         leader.snapshot.appendBeforeImage(key, oldItem);
         reserveImageMemory(leader, PayloadSizes.getItemBytes(oldItem));
     }

@@ -63,9 +63,14 @@ public sealed interface Command {
      * Replaces the record at {@code recordIndex} by its {@code result}: a Write, a RecordOutcome, or a Vote whose id is the position of the
      * record. The changes of that vote are installed at once, and later entries refer to it by the index of this one.
      *
+     * @param epoch that of the vote
      * @param recordCount as in {@link Resolve}
      */
-    record ResolveRecord(long recordTerm, long recordIndex, int recordCount, Command result) implements Command {}
+    record ResolveRecord(long recordTerm, long recordIndex, int epoch, int recordCount, Command result)
+            implements Command {}
+
+    /** Raises the timestamp and the snapshot epoch of an unresolved record. It precedes the ResolveRecord of the predecessor that causes this. */
+    record RaiseRecord(long recordIndex, long timestamp, int epoch) implements Command {}
 
     /** Removes resolved votes. */
     record DropVotes(long[] voteIndexes) implements Command {}

@@ -46,7 +46,8 @@ public final class CommandCodec {
         PACKED_RESOLVE,
         // These need cluster version 6 too.
         RECORD_OPERATIONS,
-        RESOLVE_RECORD
+        RESOLVE_RECORD,
+        RAISE_RECORD
     }
 
     private static final Type[] TYPES = Type.values();
@@ -109,8 +110,14 @@ public final class CommandCodec {
                         writeType(writer, Type.RESOLVE_RECORD)
                                 .writeVarint(resolve.recordTerm())
                                 .writeVarint(resolve.recordIndex())
+                                .writeVarint(resolve.epoch())
                                 .writeVarint(resolve.recordCount()),
                         resolve.result());
+            case Command.RaiseRecord raise ->
+                writeType(writer, Type.RAISE_RECORD)
+                        .writeVarint(raise.recordIndex())
+                        .writeLong(raise.timestamp())
+                        .writeVarint(raise.epoch());
             case Command.Write write ->
                 writeLeadingTimestamp(writeType(writer, Type.WRITE), write.timestamp())
                         .writeRaw(write.changes(), 0, write.changes().length);
@@ -282,7 +289,11 @@ public final class CommandCodec {
 
     public static Command.ResolveRecord readResolveRecord(ByteReader body) {
         return new Command.ResolveRecord(
-                body.readVarlong(), body.readVarlong(), body.readVarint(), readRecordResult(body));
+                body.readVarlong(), body.readVarlong(), body.readVarint(), body.readVarint(), readRecordResult(body));
+    }
+
+    public static Command.RaiseRecord readRaiseRecord(ByteReader body) {
+        return new Command.RaiseRecord(body.readVarlong(), body.readLong(), body.readVarint());
     }
 
     private static Command readRecordResult(ByteReader reader) {

@@ -112,6 +112,10 @@ public sealed interface Message {
             MUST_VOTE
         }
 
+        public boolean hasPeers() {
+            return delegation != null && !delegation.peers().isEmpty();
+        }
+
         @Override
         public long senderTerm() {
             return attempt.term();
@@ -119,11 +123,20 @@ public sealed interface Message {
     }
 
     /**
-     * States that Begin has committed and that every other vote is a durable yes, so the receiver's vote decides.
+     * States that Begin has committed and that every vote except those of the receiver and its peers is a durable yes.
      *
      * @param requestPosition the {@code tailPosition} of the receiver's DelegationRequest
      */
-    record Delegation(Position requestPosition, int epoch, long timestamp, int recordCount) {}
+    record Delegation(Position requestPosition, int epoch, long timestamp, int recordCount, Peers peers) {}
+
+    /**
+     * Tells a peer the vote that the record of {@code attempt} has at {@code shard}. It is sent once, since Commit or Release follows.
+     *
+     * @param isDurable false only for a record that was rejected before its evaluation
+     */
+    record PeerVote(
+            Position attempt, int shard, boolean isYes, boolean isDurable, int epoch, long timestamp, int recordCount)
+            implements LeaderMessage {}
 
     /** Commit of exactly {@code voteId}, or Release if that is null; with {@code drop}, Finalize. */
     record Resolve(
@@ -160,8 +173,10 @@ public sealed interface Message {
     /**
      * Answers a Prepare of a hot item: the participant has no vote at {@code tailPosition}, logs
      * nothing, and asks for a final Prepare after all other votes. {@code weight} is the recent number of requests that a mark would reject.
+     * {@code acceptsPeers} needs cluster version 6.
      */
-    record DelegationRequest(Position attempt, Position tailPosition, int weight) implements ParticipantMessage {
+    record DelegationRequest(Position attempt, Position tailPosition, int weight, boolean acceptsPeers)
+            implements ParticipantMessage {
         @Override
         public int participantShard() {
             return tailPosition.shard();

@@ -44,7 +44,8 @@ public final class MessageCodec {
         OUTCOME_QUERY,
         NOTICE_QUERY,
         OUTCOME_PENDING,
-        RANGE_REFUSAL
+        RANGE_REFUSAL,
+        PEER_VOTE
     }
 
     // The flags of a Prepare.
@@ -52,6 +53,7 @@ public final class MessageCodec {
     private static final int REPORTS_TENTATIVE_FLAG = 2;
     private static final int DELEGATION_FLAG = 4;
     private static final int REPLACES_VOTE_FLAG = 8;
+    private static final int PEERS_FLAG = 16;
 
     private static final Message.Prepare.Kind[] PREPARE_KINDS = Message.Prepare.Kind.values();
     private static final int FIRST_TYPE = 48;
@@ -114,7 +116,18 @@ public final class MessageCodec {
                 ByteWriter writer = beginMessage(nodeId, address, Type.DELEGATION_REQUEST, request.attempt());
                 writePosition(writer, request.tailPosition());
                 writer.writeVarint(request.weight());
+                if (request.acceptsPeers()) {
+                    writer.writeBoolean(true);
+                }
             }
+            case Message.PeerVote vote ->
+                beginMessage(nodeId, address, Type.PEER_VOTE, vote.attempt())
+                        .writeVarint(vote.shard())
+                        .writeBoolean(vote.isYes())
+                        .writeBoolean(vote.isDurable())
+                        .writeVarint(vote.epoch())
+                        .writeLong(vote.timestamp())
+                        .writeVarint(vote.recordCount());
             case Message.SpaceRefusal refusal ->
                 beginMessage(nodeId, address, Type.SPACE_REFUSAL, refusal.attempt())
                         .writeVarint(refusal.participantShard());
@@ -197,7 +210,8 @@ public final class MessageCodec {
         writer.writeByte((prepare.released() ? RELEASED_FLAG : 0)
                         | (prepare.reportsTentative() ? REPORTS_TENTATIVE_FLAG : 0)
                         | (prepare.replacesVote() ? REPLACES_VOTE_FLAG : 0)
-                        | (delegation == null ? 0 : DELEGATION_FLAG))
+                        | (delegation == null ? 0 : DELEGATION_FLAG)
+                        | (prepare.hasPeers() ? PEERS_FLAG : 0))
                 .writeVarint(prepare.noticeNodeId())
                 .writeVarint(prepare.retryLatencyMillis())
                 .writeInt(prepare.writerId())
@@ -208,6 +222,9 @@ public final class MessageCodec {
             writer.writeVarint(delegation.epoch())
                     .writeLong(delegation.timestamp())
                     .writeVarint(delegation.recordCount());
+            if (prepare.hasPeers()) {
+                delegation.peers().writeTo(writer);
+            }
         }
     }
 
@@ -276,7 +293,20 @@ public final class MessageCodec {
             case NOT_LEADER -> new Message.NotLeader(reader.readVarint(), reader.readVarint());
             case PREPARE -> readPrepare(reader);
             case DELEGATION_REQUEST ->
-                new Message.DelegationRequest(readPosition(reader), readPosition(reader), reader.readVarint());
+                new Message.DelegationRequest(
+                        readPosition(reader),
+                        readPosition(reader),
+                        reader.readVarint(),
+                        reader.hasRemaining() && reader.readBoolean());
+            case PEER_VOTE ->
+                new Message.PeerVote(
+                        readPosition(reader),
+                        reader.readVarint(),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
+                        reader.readVarint(),
+                        reader.readLong(),
+                        reader.readVarint());
             case SPACE_REFUSAL -> new Message.SpaceRefusal(readPosition(reader), reader.readVarint());
             case RANGE_REFUSAL -> new Message.RangeRefusal(readPosition(reader), reader.readVarint());
             case SIZE_REPORT -> new Message.SizeReport(readPosition(reader), reader.readVarint(), reader.readVarint());
@@ -373,6 +403,10 @@ public final class MessageCodec {
                 (flags & DELEGATION_FLAG) == 0
                         ? null
                         : new Message.Delegation(
-                                readPosition(reader), reader.readVarint(), reader.readLong(), reader.readVarint()));
+                                readPosition(reader),
+                                reader.readVarint(),
+                                reader.readLong(),
+                                reader.readVarint(),
+                                (flags & PEERS_FLAG) == 0 ? Peers.NONE : Peers.readFrom(reader)));
     }
 }

@@ -16,8 +16,8 @@ import wold.transaction.support.RequestMemory;
  *
  * @param attempt null for a plain write
  * @param ledgerKey null unless it is a plain write with a request id
- * @param timestamp the commit timestamp, which exceeds those of the attempt's other votes
- * @param otherRecordCount the number of stream records of the attempt's other votes
+ * @param timestamp exceeds those of the attempt's votes that are not recorded
+ * @param otherRecordCount the number of stream records of those votes
  * @param allowedBytes the size of items above which the attempt is rejected as too large
  * @param maxDetailBytes the length of the largest item that the outcome may include; -1 if a reason may not include a message either
  * @param measuresUnits whether the attempt reports its capacity units
@@ -26,6 +26,7 @@ import wold.transaction.support.RequestMemory;
  */
 public record OperationRecord(
         @Nullable Position attempt,
+        Peers peers,
         @Nullable LedgerKey ledgerKey,
         List<Operation> operations,
         long timestamp,
@@ -45,6 +46,8 @@ public record OperationRecord(
 
     /** Set unless the limits are the highest ones and the catalog is empty. */
     private static final int LIMITS_AND_CATALOG_FLAG = 8;
+
+    private static final int PEERS_FLAG = 16;
 
     /** The ledger entry of a plain write, without its outcome. */
     public record LedgerKey(Digest key, Digest payload, RecordOrigin origin) {}
@@ -72,11 +75,15 @@ public record OperationRecord(
         writer.writeByte(EVALUATOR_VERSION)
                 .writeLong(timestamp)
                 .writeByte((attempt == null ? 0 : ATTEMPT_FLAG)
+                        | (peers.isEmpty() ? 0 : PEERS_FLAG)
                         | (ledgerKey == null ? 0 : LEDGER_KEY_FLAG)
                         | (measuresUnits ? MEASURES_UNITS_FLAG : 0)
                         | (hasLimitsOrCatalog ? LIMITS_AND_CATALOG_FLAG : 0));
         if (attempt != null) {
             FieldCodec.writePosition(writer, attempt);
+        }
+        if (!peers.isEmpty()) {
+            peers.writeTo(writer);
         }
         if (ledgerKey != null) {
             FieldCodec.writeDigest(writer, ledgerKey.key);
@@ -107,6 +114,7 @@ public record OperationRecord(
         boolean hasLimitsOrCatalog = (flags & LIMITS_AND_CATALOG_FLAG) != 0;
         return new OperationRecord(
                 (flags & ATTEMPT_FLAG) == 0 ? null : FieldCodec.readPosition(reader),
+                (flags & PEERS_FLAG) == 0 ? Peers.NONE : Peers.readFrom(reader),
                 (flags & LEDGER_KEY_FLAG) == 0
                         ? null
                         : new LedgerKey(

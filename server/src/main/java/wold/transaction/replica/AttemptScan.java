@@ -96,10 +96,10 @@ public final class AttemptScan {
                         .forEach(beginIndex -> selectBegin(attemptsByIndex.remove(beginIndex), true));
             case VOTE -> {
                 Resolution resolution = CommandCodec.isYesVote(command) ? Resolution.PENDING : Resolution.RELEASED;
-                votesByIndex.put(index, new StoredVote(term, index, index, CommandCodec.readVote(command), resolution));
+                votesByIndex.put(index, new StoredVote(term, index, CommandCodec.readVote(command), resolution));
             }
             case RECORD_OPERATIONS ->
-                recordsByIndex.put(index, new StoredRecord(term, index, OperationRecord.readFrom(command)));
+                recordsByIndex.put(index, new StoredRecord(term, index, OperationRecord.readFrom(command), null));
             case RESOLVE_RECORD -> {
                 Command.ResolveRecord resolve = CommandCodec.readResolveRecord(command);
                 recordsByIndex.remove(resolve.recordIndex());
@@ -129,7 +129,7 @@ public final class AttemptScan {
         Command.Vote vote = stored != null && stored.resolution() == Resolution.PENDING
                 ? stored.vote()
                 : CommandCodec.readVote(EntryUnpacker.unpackVote(index, body, this::findChanges, new ByteWriter(0)));
-        votesByIndex.put(index, new StoredVote(term, index, index, vote, Resolution.PENDING));
+        votesByIndex.put(index, new StoredVote(term, index, vote, Resolution.PENDING));
     }
 
     private @Nullable ByteReader findChanges(long voteIndex) {
@@ -177,8 +177,7 @@ public final class AttemptScan {
         StoredVote stored = votesByIndex.get(resolve.voteIndex());
         if (stored != null && stored.resolution() == Resolution.PENDING) {
             votesByIndex.put(
-                    stored.index(),
-                    new StoredVote(stored.term(), stored.index(), stored.index(), stored.vote(), resolve.resolution()));
+                    stored.index(), new StoredVote(stored.term(), stored.index(), stored.vote(), resolve.resolution()));
         }
         if (resolve.drop()) {
             selectVote(votesByIndex.remove(resolve.voteIndex()), true);
@@ -255,7 +254,7 @@ public final class AttemptScan {
                     record.timestamp(),
                     0,
                     ItemChange.encodeAll(changes, new ByteWriter(0)));
-            selectVote(new StoredVote(stored.term(), stored.index(), stored.index(), vote, Resolution.PENDING), false);
+            selectVote(new StoredVote(stored.term(), stored.index(), vote, Resolution.PENDING), false);
         }
     }
 

@@ -89,6 +89,12 @@ public final class LeaderSnapshot {
         earlyKeys.add(key);
     }
 
+    /** For a record before the cut whose attempt can still be excluded, even if the log has its cut by now. */
+    public void appendPreCutImage(byte[] key, byte @Nullable [] value) {
+        discardEarlyImage(key);
+        appendRow(key, BeforeImages.PRE_CUT_VERSION, value == null ? BeforeImages.ABSENT : value);
+    }
+
     /** Must precede a write of the item that has no before-image, and so outdates an early one. */
     public void discardEarlyImage(byte[] key) {
         earlyKeys.remove(key);

@@ -123,7 +123,7 @@ public final class LeaderTimestamps {
         return readClock() - markClock.getNanos() / 1_000;
     }
 
-    private long readClock() {
+    public long readClock() {
         return clock.getTimestamp(markClock.getNanos());
     }
 }

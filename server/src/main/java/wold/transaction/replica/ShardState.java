@@ -49,6 +49,7 @@ public final class ShardState {
     private static final long RELEASED_VOTE = -5;
     private static final long PENDING_RECORD = -6;
     private static final long RESOLVED_RECORD = -7;
+    private static final long RAISE = -8;
 
     /** An attempt between its Begin and its End. It answers for its token even after the ledger's record expires. */
     public record StoredAttempt(long term, long index, Command.Begin begin, Command.@Nullable Decision decision) {}
@@ -57,21 +58,28 @@ public final class ShardState {
      * A vote that has not been dropped. It has no changes once it is resolved.
      *
      * @param entryIndex by which later entries refer to it. It differs from {@code index} for the vote of a record
+     * @param minEpoch the epoch that the vote of a record can have although it precedes the cut
      */
-    public record StoredVote(long term, long index, long entryIndex, Command.Vote vote, Resolution resolution) {
+    public record StoredVote(
+            long term, long index, long entryIndex, int minEpoch, Command.Vote vote, Resolution resolution) {
+        StoredVote(long term, long index, Command.Vote vote, Resolution resolution) {
+            this(term, index, index, 0, vote, resolution);
+        }
+
         /** Returns the {@code vote} that is the result of the entry {@code resolve} at {@code entryIndex}. */
         static StoredVote createFromRecord(Command.ResolveRecord resolve, long entryIndex, Command.Vote vote) {
             return new StoredVote(
                     resolve.recordTerm(),
                     resolve.recordIndex(),
                     entryIndex,
+                    resolve.epoch(),
                     vote,
                     vote.reasons().isEmpty() ? Resolution.INSTALLED : Resolution.RELEASED);
         }
     }
 
-    /** A record without a result. */
-    public record StoredRecord(long term, long index, OperationRecord record) {}
+    /** A record without a result, and its latest {@code raise}. */
+    public record StoredRecord(long term, long index, OperationRecord record, Command.@Nullable RaiseRecord raise) {}
 
     private final int shard;
     private final ShardStore store;
@@ -85,6 +93,7 @@ public final class ShardState {
     private final RetainedEntries entries;
     private final LongFunction<@Nullable ByteReader> openPendingChanges = this::openPendingChanges;
     private final Long2LongHashMap fenceTermsByShard = new Long2LongHashMap(0);
+    private final Long2LongHashMap raiseIndexByRecordIndex = new Long2LongHashMap(0);
     private final TableStates tables = new TableStates();
     private final IntPredicate isDropped = tables::isDropped;
     private final IndexStates indexes = new IndexStates();
@@ -211,11 +220,7 @@ public final class ShardState {
     private static StoredVote readVote(RetainedEntries.Entry entry) {
         if (entry.tag() != RESOLVED_RECORD) {
             return new StoredVote(
-                    entry.term(),
-                    entry.index(),
-                    entry.index(),
-                    CommandCodec.readVote(entry.body()),
-                    getResolution(entry.tag()));
+                    entry.term(), entry.index(), CommandCodec.readVote(entry.body()), getResolution(entry.tag()));
         }
         Command.ResolveRecord resolve = CommandCodec.readResolveRecord(entry.body());
         return StoredVote.createFromRecord(resolve, entry.index(), (Command.Vote) resolve.result());
@@ -225,7 +230,13 @@ public final class ShardState {
     public List<StoredRecord> listRecords() {
         return entries.listEntries().stream()
                 .filter(entry -> entry.tag() == PENDING_RECORD)
-                .map(entry -> new StoredRecord(entry.term(), entry.index(), OperationRecord.readFrom(entry.body())))
+                .map(entry -> new StoredRecord(
+                        entry.term(),
+                        entry.index(),
+                        OperationRecord.readFrom(entry.body()),
+                        entries.seekEntry(raiseIndexByRecordIndex.get(entry.index())) == RAISE
+                                ? CommandCodec.readRaiseRecord(entries.openBody())
+                                : null))
                 .toList();
     }
 
@@ -324,6 +335,7 @@ public final class ShardState {
                 retainEntry(term, index, PENDING_RECORD, command, batchEndIndex);
                 timestamps.advanceTo(OperationRecord.readTimestamp(command));
             }
+            case RAISE_RECORD -> retainEntry(term, index, RAISE, command, batchEndIndex);
             case RESOLVE_RECORD -> applyResolveRecord(term, index, command, batchEndIndex);
             case FENCE -> {
                 Command.Fence fence = CommandCodec.readFence(command);
@@ -508,6 +520,18 @@ public final class ShardState {
         entries.addEntry(term, index, tag, body, batchEndIndex);
         attemptCount += isBegin(tag) ? 1 : 0;
         voteCount += isVote(tag) ? 1 : 0;
+        if (tag == RAISE) {
+            long recordIndex = CommandCodec.readRaiseRecord(body).recordIndex();
+            removeRaise(recordIndex);
+            raiseIndexByRecordIndex.put(recordIndex, index);
+        }
+    }
+
+    private void removeRaise(long recordIndex) {
+        long raiseIndex = raiseIndexByRecordIndex.remove(recordIndex);
+        if (raiseIndex != 0) {
+            entries.removeEntry(raiseIndex);
+        }
     }
 
     private void applyDecision(long index, Command.Decision decision) {
@@ -551,6 +575,7 @@ public final class ShardState {
                     index, resolve.recordIndex(), tag);
         }
         dropVote(resolve.recordIndex());
+        removeRaise(resolve.recordIndex());
         boolean isInherited = resolve.recordTerm() < term;
         if (resolve.result() instanceof Command.Vote vote) {
             retainEntry(
@@ -681,7 +706,7 @@ public final class ShardState {
 
     /** Also holds for a record. */
     private static boolean isVote(long tag) {
-        return tag <= PENDING_VOTE;
+        return tag <= PENDING_VOTE && tag != RAISE;
     }
 
     private static Resolution getResolution(long tag) {

@@ -125,8 +125,9 @@ class CodecTest {
                     -7,
                     Message.Prepare.Kind.LATER,
                     9_000,
-                    new Message.Delegation(VOTE, 3, 1L << 53, 2)),
-            new Message.DelegationRequest(ATTEMPT, VOTE, 17),
+                    new Message.Delegation(VOTE, 3, 1L << 53, 2, new Peers(List.of(4, 300), 1L << 54))),
+            new Message.DelegationRequest(ATTEMPT, VOTE, 17, false),
+            new Message.PeerVote(ATTEMPT, 3, true, false, 4, 1L << 54, 5),
             new Message.SpaceRefusal(ATTEMPT, 3),
             new Message.RangeRefusal(ATTEMPT, 3),
             new Message.SizeReport(ATTEMPT, 3, 9_000),
@@ -214,6 +215,7 @@ class CodecTest {
                 new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY, CONTEXT.createOrigin(4), 1L << 53),
                 new Command.RecordOperations(new OperationRecord(
                         new Position(3, 4, 5),
+                        new Peers(List.of(4, 300), 1L << 54),
                         null,
                         List.of(new Operation(KEY, VALUE)),
                         1L << 53,
@@ -225,6 +227,7 @@ class CodecTest {
                         List.of())),
                 new Command.RecordOperations(new OperationRecord(
                         null,
+                        Peers.NONE,
                         new OperationRecord.LedgerKey(TOKEN, PAYLOAD, CONTEXT.createOrigin(4)),
                         List.of(new Operation(KEY, VALUE, VALUE, 7)),
                         1L << 53,
@@ -235,13 +238,15 @@ class CodecTest {
                         List.of(new Command.SetStream(9, 8, StreamView.OLD_IMAGE, true, 5)),
                         List.of(11, 12))),
                 new Command.ResolveRecord(
-                        3, 9, 2, new Command.Vote(new Position(3, 4, 5), List.of(), 1L << 53, 1, VALUE)),
-                new Command.ResolveRecord(3, 9, 1, new Command.Write(1L << 53, VALUE)),
+                        3, 9, 7, 2, new Command.Vote(new Position(3, 4, 5), List.of(), 1L << 53, 1, VALUE)),
+                new Command.ResolveRecord(3, 9, 7, 1, new Command.Write(1L << 53, VALUE)),
                 new Command.ResolveRecord(
                         3,
                         9,
+                        7,
                         1,
                         new Command.RecordOutcome(TOKEN, PAYLOAD, 5, VALUE, KEY, CONTEXT.createOrigin(4), 1L << 53)),
+                new Command.RaiseRecord(9, 1L << 53, 7),
                 new Command.Fence(3, 4),
                 new Command.AdvanceClock(5),
                 new Command.SetClockOffset(1L << 36),
@@ -296,6 +301,7 @@ class CodecTest {
             case RETIRE_IDS -> new Command.RetireIds(IdRuns.readFrom(reader));
             case RECORD_OPERATIONS -> new Command.RecordOperations(OperationRecord.readFrom(reader));
             case RESOLVE_RECORD -> CommandCodec.readResolveRecord(reader);
+            case RAISE_RECORD -> CommandCodec.readRaiseRecord(reader);
             case DROP_TABLE -> new Command.DropTable(reader.readVarint());
             case PACKED_VOTE, PACKED_DECISION, PACKED_RESOLVE ->
                 throw new AssertionError("the codec has packed a command");
