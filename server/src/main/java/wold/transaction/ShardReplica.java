@@ -114,7 +114,6 @@ final class ShardReplica implements StateMachine, SnapshotHost.LocalReplica {
                 new TokenLedger(ledgerPages, store, settings.get().tokenRetentionMillis()),
                 listener,
                 isVersion6Active);
-        state.setVoteListener(roles::recordAppliedVote);
     }
 
     @Override

@@ -220,7 +220,7 @@ public final class Coordinator implements PlainAttempts.Starter {
         part.allowedBytes =
                 ownBytes > memory.getSmallWriteBytes() ? Math.min(ownBytes, RequestMemory.MAX_TRANSACTION_BYTES) : 0;
         part.reportedBytes = part.allowedBytes;
-        return PrepareSender.createPrepare(attempt, part, Message.Prepare.Kind.MUST_VOTE);
+        return prepares.createPrepare(attempt, part, Message.Prepare.Kind.MUST_VOTE);
     }
 
     @CanIgnoreReturnValue

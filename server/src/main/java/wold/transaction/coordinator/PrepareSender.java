@@ -142,7 +142,7 @@ public final class PrepareSender {
         part.sendMessage(sender, timers, createPrepare(attempt, part, kind));
     }
 
-    static Message.Prepare createPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind) {
+    Message.Prepare createPrepare(Attempt attempt, Part part, Message.Prepare.Kind kind) {
         Delegates delegates = attempt.delegates;
         // A delegate that has voted on a copy of its first Prepare gets no final one.
         boolean mustVote = attempt.isReleased()
@@ -163,7 +163,8 @@ public final class PrepareSender {
                 (int) attempt.getPayload().low(),
                 mustVote ? Message.Prepare.Kind.MUST_VOTE : kind,
                 delegation == null ? part.allowedBytes : getFinalAllowance(attempt, part),
-                delegation);
+                delegation,
+                (int) attempt.leader.getClusterMillis(timers));
     }
 
     /** The other votes are cast, so the delegates' items, which can grow with each commit, share the rest of the limit. */

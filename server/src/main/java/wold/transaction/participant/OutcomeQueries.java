@@ -68,9 +68,6 @@ public final class OutcomeQueries {
     /** By coordinator shard, the highest qualified index of an attempt that is finished, or may have finished under an earlier leader. */
     private final Long2LongHashMap finishedIndexByShard = new Long2LongHashMap(0);
 
-    /** By coordinator shard, the highest qualified index of an attempt whose vote a replica of this loop has applied. */
-    private final Long2LongHashMap appliedIndexByShard = new Long2LongHashMap(0);
-
     /** The send time of the writer that is evaluated after all its queries have ended. */
     private @Nullable Long retrySendNanos;
 
@@ -99,21 +96,19 @@ public final class OutcomeQueries {
 
     /** A delayed copy of the attempt's Prepare can mark its items again, before any watermark covers it. */
     void recordFinishedAttempt(Position attempt) {
-        raiseIndex(finishedIndexByShard, attempt.shard(), Generations.qualifyIndex(attempt.term(), attempt.index()));
+        long index = Generations.qualifyIndex(attempt.term(), attempt.index());
+        if (index > finishedIndexByShard.get(attempt.shard())) {
+            finishedIndexByShard.put(attempt.shard(), index);
+        }
     }
 
-    void recordAppliedVote(Position attempt) {
-        raiseIndex(appliedIndexByShard, attempt.shard(), Generations.qualifyIndex(attempt.term(), attempt.index()));
-    }
-
-    /** A replica starts to lead. The messages that finished the attempts in its log went to the earlier leaders. */
-    void inheritAppliedVotes() {
-        appliedIndexByShard.forEachLong((shard, index) -> raiseIndex(finishedIndexByShard, shard, index));
-    }
-
-    private static void raiseIndex(Long2LongHashMap indexByShard, long shard, long index) {
-        if (index > indexByShard.get(shard)) {
-            indexByShard.put(shard, index);
+    /** If {@code prepare} was sent before the leader's term, the messages that finished its attempt may have gone to an earlier leader. */
+    void recordPrepare(ShardLeader leader, Message.Prepare prepare) {
+        if (prepare.abandonedAttempt() != null) {
+            recordFinishedAttempt(prepare.abandonedAttempt());
+        }
+        if (prepare.sendMillis() == 0 || leader.hasBegunAfter(prepare.sendMillis(), timers)) {
+            recordFinishedAttempt(prepare.attempt());
         }
     }
 

@@ -63,12 +63,8 @@ public final class Participant {
         return sweeper;
     }
 
-    public void recordAppliedVote(Position attempt) {
-        outcomeQueries.recordAppliedVote(attempt);
-    }
-
     public void recoverVotes(ShardLeader leader) {
-        outcomeQueries.inheritAppliedVotes();
+
         long nowNanos = markClock.getNanos();
         for (ShardState.StoredVote stored : leader.state.listVotes()) {
             Vote vote = new Vote(
@@ -162,9 +158,7 @@ public final class Participant {
 
     /** A new vote waits for a starving page, because it could become durable before a distant coordinator answers. */
     private void handlePrepare(ShardLeader leader, int senderId, Message.Prepare prepare) {
-        if (prepare.abandonedAttempt() != null) {
-            outcomeQueries.recordFinishedAttempt(prepare.abandonedAttempt());
-        }
+        outcomeQueries.recordPrepare(leader, prepare);
         CollectedReads reads = leader.collectedReads;
         if (reads != null
                 && reads.wouldFailStarvingPage(prepare)

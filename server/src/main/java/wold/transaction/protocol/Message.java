@@ -83,6 +83,7 @@ public sealed interface Message {
      * @param writerId part of the payload digest, by which the participant recognizes a retry under a new token
      * @param allowedBytes 0, the size that answers a {@link SizeReport}, or {@link #TOO_LARGE}
      * @param delegation set only in a final Prepare
+     * @param sendMillis the low bits of the cluster time at which this copy was sent; 0 from release 0.5.0
      */
     record Prepare(
             Position attempt,
@@ -97,7 +98,8 @@ public sealed interface Message {
             Kind kind,
 
             int allowedBytes,
-            @Nullable Delegation delegation)
+            @Nullable Delegation delegation,
+            int sendMillis)
             implements CoordinatorMessage {
         /** The transaction exceeds its size limit, so the participant votes no. */
         public static final int TOO_LARGE = Integer.MAX_VALUE;

@@ -226,6 +226,7 @@ public final class MessageCodec {
                 delegation.peers().writeTo(writer);
             }
         }
+        writer.writeInt(prepare.sendMillis());
     }
 
     private static void writeVoteReport(ByteWriter writer, Message.VoteReport report) {
@@ -407,6 +408,7 @@ public final class MessageCodec {
                                 reader.readVarint(),
                                 reader.readLong(),
                                 reader.readVarint(),
-                                (flags & PEERS_FLAG) == 0 ? Peers.NONE : Peers.readFrom(reader)));
+                                (flags & PEERS_FLAG) == 0 ? Peers.NONE : Peers.readFrom(reader)),
+                reader.hasRemaining() ? reader.readInt() : 0);
     }
 }

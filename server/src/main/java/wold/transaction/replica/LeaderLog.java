@@ -12,6 +12,7 @@ import wold.runtime.ByteBudget;
 import wold.runtime.LoopContext;
 import wold.runtime.PeerStatus;
 import wold.time.ClusterClock;
+import wold.time.TimerWheel;
 import wold.transaction.loop.Admission;
 import wold.transaction.loop.MessageSender;
 import wold.transaction.packing.EntryPacker;
@@ -126,6 +127,16 @@ public abstract class LeaderLog {
      */
     public long getClockMillis() {
         return clockOriginMillis + (clusterClock.getSynchronizedNanos() - startSynchronizedNanos) / 1_000_000;
+    }
+
+    /** Returns cluster time as of the last tick of {@code timers}. */
+    public long getClusterMillis(TimerWheel timers) {
+        return timers.getNowMillis() + clusterClock.getOffsetMillis();
+    }
+
+    /** Returns whether this term began at or after the cluster time whose low bits are {@code millis}, which must be within 24 days. */
+    public boolean hasBegunAfter(int millis, TimerWheel timers) {
+        return (int) getClusterMillis(timers) - millis >= timers.getNowMillis() - startNanos / 1_000_000;
     }
 
     /** Returns the monotonic time since this term began. */

@@ -103,7 +103,7 @@ public final class ShardState {
     private long decidedIndex;
     private long resolvedIndex;
     private @Nullable Consumer<ItemChange> changeListener;
-    private Consumer<Position> voteListener = _ -> {};
+
     private boolean closed;
 
     private long prefetchedIndex;
@@ -154,11 +154,6 @@ public final class ShardState {
     /** {@code newListener} gets each item change that is applied from now on. */
     public void setChangeListener(@Nullable Consumer<ItemChange> newListener) {
         changeListener = newListener;
-    }
-
-    /** {@code newListener} gets the attempt of each vote that is applied from now on. */
-    public void setVoteListener(Consumer<Position> newListener) {
-        voteListener = newListener;
     }
 
     public AppliedStreams getStreams() {
@@ -554,7 +549,7 @@ public final class ShardState {
 
     private void applyVote(long term, long index, ByteReader body, long batchEndIndex) {
         retainEntry(term, index, CommandCodec.isYesVote(body) ? PENDING_VOTE : RELEASED_VOTE, body, batchEndIndex);
-        voteListener.accept(CommandCodec.readVoteAttempt(body));
+        CommandCodec.readVoteAttempt(body);
         timestamps.advanceTo(CommandCodec.readLeadingTimestamp(body));
     }
 
@@ -584,7 +579,7 @@ public final class ShardState {
                     RESOLVED_RECORD,
                     body.wrap(body.getArray(), offset, length - vote.changes().length),
                     batchEndIndex);
-            voteListener.accept(vote.attempt());
+
             installChanges(
                     term,
                     index,

@@ -131,9 +131,6 @@ class FalseConflictTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a node that loads a checkpoint has no record of the attempts whose votes were dropped before it",
-            withExceptions = AssertionError.class)
     void appliesWriteAfterAPrepareThatWasDelayedAcrossACheckpointAndARestart() {
         assertWriteAppliesAfterLeaderChanges(90 * SECOND, participant -> {
             scenario.scheduler.runFor(70 * SECOND);

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import wold.item.TableDefinition;
 import wold.simulation.Scenario;
 import wold.transaction.support.TransactionSettings;
 
@@ -20,10 +21,13 @@ class VoteTimeoutTest {
     private static final long VOTE_TIMEOUT_NANOS = TransactionSettings.DEFAULT.voteTimeoutMillis() * MILLISECOND;
 
     private final Scenario scenario = new Scenario(SHARD_COUNT);
+    /** Several hot shards of a pipelined table are prepared one after another. */
+    private final TableDefinition table = scenario.createPipelinedTable();
+
     /** One key in each shard that the coordinator's node does not lead. */
     private final String[] hotKeys = IntStream.range(0, SHARD_COUNT)
             .filter(shard -> !scenario.getLeader(shard).equals(scenario.getLeader(COORDINATOR_SHARD)))
-            .mapToObj(scenario::createKey)
+            .mapToObj(shard -> scenario.createKey(table, shard))
             .toArray(String[]::new);
 
     @BeforeEach
