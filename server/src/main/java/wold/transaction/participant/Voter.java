@@ -203,6 +203,7 @@ public final class Voter {
                 && writeSets.admitRecord(leader, operations)) {
             if (admission.hasFinalVoteMemory()) {
                 hotItems.recordAvoidedConflicts(leader, operations);
+                hotItems.openWindows(task.prepare);
                 recorder.recordPrepare(
                         task, delegation, assignTimestamp(leader, delegation), reasons -> castNoVote(task, reasons));
             }

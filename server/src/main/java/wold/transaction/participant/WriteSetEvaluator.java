@@ -157,10 +157,11 @@ public final class WriteSetEvaluator {
         boolean isMarked = switch (kind) {
             case VOTE -> mark != null || leader.hasRecord(key) || windows.findHolder(key) != null;
             case RECORD ->
-                mark != null
-                        && !(mark.isRecorded()
-                                && ItemMarks.listSharedMarks(leader.marks, key, hash).stream()
-                                        .allMatch(Mark::isRecorded));
+                windows.findHolder(key) != null
+                        || mark != null
+                                && !(mark.isRecorded()
+                                        && ItemMarks.listSharedMarks(leader.marks, key, hash).stream()
+                                                .allMatch(Mark::isRecorded));
             case FINAL_VOTE -> mark != null || leader.hasRecord(key);
             case NON_MARKING -> mark != null;
             case PLAIN_WRITE -> mark != null || windows.findHolder(key) != null;
