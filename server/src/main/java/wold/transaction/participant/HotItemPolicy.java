@@ -11,6 +11,7 @@ import wold.transaction.contention.ContentionTracker;
 import wold.transaction.contention.ContentionTracker.Contention;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.Operation;
+import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
 
@@ -38,7 +39,7 @@ public final class HotItemPolicy {
         this.items = items;
     }
 
-    /** Returns the request to vote after all other participants, or null to vote now. */
+    /** Returns the request to vote after all other participants, and opens its conflict windows; or null to vote now. */
     Message.@Nullable DelegationRequest requestDelegation(ShardLeader leader, Message.Prepare prepare) {
         if (prepare.kind() == Message.Prepare.Kind.MUST_VOTE) {
             return null;
@@ -50,7 +51,11 @@ public final class HotItemPolicy {
         if (weight == 0 || hasExclusiveConflict(leader, prepare)) {
             return null;
         }
-
+        for (Operation operation : prepare.operations()) {
+            if (!conflictModes.isPipelined(operation.key()) && !KeyLayout.isGlobalEntry(operation.key())) {
+                windows.openWindow(operation.key(), prepare.attempt());
+            }
+        }
         return new Message.DelegationRequest(
                 prepare.attempt(), leader.getTailPosition(), weight, hasRecordedItem(leader, prepare.operations()));
     }
@@ -149,21 +154,13 @@ public final class HotItemPolicy {
     /** A writer that overlaps another on an item of an exclusive table is rejected at once, not one round trip later. */
     private boolean hasExclusiveConflict(ShardLeader leader, Message.Prepare prepare) {
         for (Operation operation : prepare.operations()) {
-
+            Position holder = windows.findHolder(operation.key());
             Mark mark = items.findConflictingMark(leader, operation);
-            if ((mark != null && (mark.isRecorded() || !conflictModes.isPipelined(operation.key())))) {
+            if ((holder != null && !holder.equals(prepare.attempt()))
+                    || (mark != null && (mark.isRecorded() || !conflictModes.isPipelined(operation.key())))) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** Opens the conflict windows of the final {@code prepare}, whose record is about to be appended. */
-    void openWindows(Message.Prepare prepare) {
-        for (Operation operation : prepare.operations()) {
-            if (!conflictModes.isPipelined(operation.key()) && !KeyLayout.isGlobalEntry(operation.key())) {
-                windows.openWindow(operation.key(), prepare.attempt());
-            }
-        }
     }
 }

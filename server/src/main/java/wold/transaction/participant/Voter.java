@@ -203,7 +203,6 @@ public final class Voter {
                 && writeSets.admitRecord(leader, operations)) {
             if (admission.hasFinalVoteMemory()) {
                 hotItems.recordAvoidedConflicts(leader, operations);
-                hotItems.openWindows(task.prepare);
                 recorder.recordPrepare(
                         task, delegation, assignTimestamp(leader, delegation), reasons -> castNoVote(task, reasons));
             }

@@ -157,11 +157,10 @@ public final class WriteSetEvaluator {
         boolean isMarked = switch (kind) {
             case VOTE -> mark != null || leader.hasRecord(key) || windows.findHolder(key) != null;
             case RECORD ->
-                windows.findHolder(key) != null
-                        || mark != null
-                                && !(mark.isRecorded()
-                                        && ItemMarks.listSharedMarks(leader.marks, key, hash).stream()
-                                                .allMatch(Mark::isRecorded));
+                mark != null
+                        && !(mark.isRecorded()
+                                && ItemMarks.listSharedMarks(leader.marks, key, hash).stream()
+                                        .allMatch(Mark::isRecorded));
             case FINAL_VOTE -> mark != null || leader.hasRecord(key);
             case NON_MARKING -> mark != null;
             case PLAIN_WRITE -> mark != null || windows.findHolder(key) != null;
