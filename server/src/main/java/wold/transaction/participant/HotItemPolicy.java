@@ -55,6 +55,9 @@ public final class HotItemPolicy {
             if (!conflictModes.isPipelined(operation.key()) && !KeyLayout.isGlobalEntry(operation.key())) {
                 windows.openWindow(operation.key(), prepare.attempt());
             }
+            if (items.findConflictingMark(leader, operation) instanceof Vote holder && holder.record != null) {
+                holder.record.laterAttempts.add(prepare.attempt());
+            }
         }
         return new Message.DelegationRequest(
                 prepare.attempt(), leader.getTailPosition(), weight, hasRecordedItem(leader, prepare.operations()));
@@ -151,13 +154,13 @@ public final class HotItemPolicy {
         return weight == 0 && leader.hasRecord(key) ? 1 : weight;
     }
 
-    /** A writer that overlaps another on an item of an exclusive table is rejected at once, not one round trip later. */
+    /** A writer that overlaps another on an item of an exclusive table is rejected at once. The mark of a record should end long before the writer's own record is evaluated. */
     private boolean hasExclusiveConflict(ShardLeader leader, Message.Prepare prepare) {
         for (Operation operation : prepare.operations()) {
             Position holder = windows.findHolder(operation.key());
             Mark mark = items.findConflictingMark(leader, operation);
             if ((holder != null && !holder.equals(prepare.attempt()))
-                    || (mark != null && (mark.isRecorded() || !conflictModes.isPipelined(operation.key())))) {
+                    || (mark != null && !mark.isRecorded() && !conflictModes.isPipelined(operation.key()))) {
                 return true;
             }
         }

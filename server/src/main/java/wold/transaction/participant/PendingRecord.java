@@ -1,8 +1,10 @@
 package wold.transaction.participant;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import wold.runtime.PeerStatus;
 import wold.transaction.protocol.Caller;
 import wold.transaction.protocol.Message;
 import wold.transaction.protocol.OperationRecord;
+import wold.transaction.protocol.Position;
 import wold.transaction.protocol.Reason;
 import wold.transaction.replica.ShardLeader;
 
@@ -72,6 +75,9 @@ public final class PendingRecord {
 
     /** The durable votes of its peers. */
     final Map<Integer, Message.PeerVote> peerVotesByShard = new TreeMap<>();
+
+    /** The attempts whose first Prepare has met its mark. Their clients may have had its outcome, so it proves no conflict with them. */
+    final Set<Position> laterAttempts = new HashSet<>();
 
     private final List<Runnable> voteListeners = new ArrayList<>(0);
     private final List<Runnable> listeners = new ArrayList<>(0);

@@ -150,15 +150,18 @@ public final class RecordResolver {
         }
         Objects.requireNonNull(pending.appendRejection)
                 .accept(pending.record.operations().stream()
-                        .map(operation -> findConflict(leader, operation.key()))
+                        .map(operation -> findConflict(leader, attempt, operation.key()))
                         .toList());
     }
 
     /** An inherited predecessor may have been reported, and so proves no conflict. */
-    private static Reason findConflict(ShardLeader leader, byte[] key) {
+    private static Reason findConflict(ShardLeader leader, @Nullable Position attempt, byte[] key) {
         PendingRecord predecessor = leader.records == null ? null : leader.records.findLastRecord(key);
-        return predecessor == null || predecessor.isInherited()
-                ? Reason.NONE
+        if (predecessor == null || predecessor.isInherited()) {
+            return Reason.NONE;
+        }
+        return predecessor.laterAttempts.contains(attempt)
+                ? Reason.WRONG_SHARD
                 : WriteSetEvaluator.getConflictReason(leader, key);
     }
 

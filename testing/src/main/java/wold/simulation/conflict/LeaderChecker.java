@@ -39,6 +39,7 @@ final class LeaderChecker implements LeaderObserver {
     private final DecisionChecker decisions;
     private final Map<Long, Position> attemptByResultIndex = new HashMap<>();
     private final Set<Position> droppedRecords = new HashSet<>();
+    private final Set<Position> rejectedAttempts = new HashSet<>();
     private final WriteEvaluator evaluator = new WriteEvaluator();
 
     LeaderChecker(ConflictRules rules, ShardLeader leader, Supplier<Collection<TableDefinition>> tables) {
@@ -148,12 +149,25 @@ final class LeaderChecker implements LeaderObserver {
     private void checkNoVote(Command.Vote vote) {
         List<Operation> operations = arrivals.getOperations(vote.attempt());
         arrivals.checkAnswer(vote.attempt(), vote.reasons());
-        checkReasons(operations, vote.reasons());
+        // A rejected record is not evaluated.
+        if (!rejectedAttempts.remove(vote.attempt())) {
+            checkReasons(operations, vote.reasons());
+        }
     }
 
     private void checkRecordResult(long resultIndex, Command.ResolveRecord resolve) {
         var position = new Position(leader.shard, resolve.recordTerm(), resolve.recordIndex());
         OperationRecord record = tail.removeRecord(resolve.recordIndex());
+        // Such an entry can be lost, and the record then be evaluated. For an inherited record, the check of equal
+        // results applies.
+        if (resolve.result() instanceof Command.Write write
+                && write.changes().length == 0
+                && !tail.isInheritedRecord(resolve.recordIndex())) {
+            if (record.attempt() != null) {
+                rejectedAttempts.add(record.attempt());
+            }
+            return;
+        }
         for (Operation operation : record.operations()) {
             TailModel.Item item = tail.getItem(operation.key());
             rules.checkRule(
