@@ -178,7 +178,7 @@ final class LoopAssembly {
                 memory,
                 items,
                 writeSets,
-                new RecordResolver(sender, scratch, windows, items, tokens, writeSets, reporter));
+                new RecordResolver(context, sender, scratch, windows, items, tokens, writeSets, reporter));
         var resolver = new VoteResolver(context, sender, items, records);
         var recorder = new Recorder(context, admission, memory, indexChanges, records);
         var voter = new Voter(

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.item.KeyLayout;
 import wold.ledger.RecordOrigin;
+import wold.runtime.LoopContext;
 import wold.time.TimestampClock;
 import wold.transaction.contention.ConflictWindows;
 import wold.transaction.loop.MessageSender;
@@ -35,6 +36,7 @@ public final class RecordResolver {
         }
     }
 
+    private final LoopContext context;
     private final MessageSender sender;
 
     private final ByteWriter scratch;
@@ -45,6 +47,7 @@ public final class RecordResolver {
     private final VoteReporter reporter;
 
     public RecordResolver(
+            LoopContext context,
             MessageSender sender,
             ByteWriter scratch,
             ConflictWindows windows,
@@ -53,6 +56,7 @@ public final class RecordResolver {
             WriteSetEvaluator writeSets,
             VoteReporter reporter) {
 
+        this.context = context;
         this.sender = sender;
         this.scratch = scratch;
         this.windows = windows;
@@ -170,13 +174,14 @@ public final class RecordResolver {
     }
 
     /** A later leader must give {@code successors} the same votes, although their predecessor's result may be dropped by then. */
-    private static void raiseRecords(List<PendingRecord> successors, long timestamp, int epoch) {
+    private void raiseRecords(List<PendingRecord> successors, long timestamp, int epoch) {
         for (PendingRecord successor : successors) {
             if (timestamp > successor.timestamp || epoch > successor.getEpoch()) {
                 successor.timestamp = Math.max(successor.timestamp, timestamp);
                 successor.minEpoch = Math.max(successor.minEpoch, epoch);
                 successor.leader.appendCommand(
                         new Command.RaiseRecord(successor.index, successor.timestamp, successor.minEpoch), false);
+                context.reachFaultPoint("participant.afterRecordRaised");
             }
         }
     }

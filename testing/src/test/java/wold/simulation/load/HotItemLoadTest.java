@@ -26,6 +26,15 @@ class HotItemLoadTest {
         assertNearlyAllFinishWithinASecond(load);
     }
 
+    @Test
+    void finishesNearlyAllTransactionsOnTwoHotShardsAfterASiteLoss() {
+        var load = new HotItemLoad(1, new HotItemLoad.Network(2, MILLISECOND / 2, 1, false));
+        load.killSite("a");
+        load.setPeriods("b", 5 * MILLISECOND, 5 * MILLISECOND);
+        load.setTraffic(10, true);
+        assertThat(load.measureLoad(12, 20 * SECOND).percentWithinSecond()).isGreaterThan(99);
+    }
+
     private static void assertNearlyAllFinishWithinASecond(HotItemLoad load) {
         assertThat(load.measureLoad(12, 20 * SECOND).percentWithinSecond()).isGreaterThan(99.5);
     }
