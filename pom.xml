@@ -32,6 +32,8 @@
       <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-bom</artifactId><version>2.0.20</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>software.amazon.awssdk</groupId><artifactId>dynamodb</artifactId><version>2.59.7</version></dependency>
       <dependency><groupId>software.amazon.awssdk</groupId><artifactId>url-connection-client</artifactId><version>2.59.7</version></dependency>
+      <dependency><groupId>software.amazon.awssdk</groupId><artifactId>s3</artifactId><version>2.59.7</version></dependency>
+      <dependency><groupId>software.amazon.awssdk</groupId><artifactId>apache5-client</artifactId><version>2.59.7</version></dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -62,6 +64,8 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            <AWS_ACCESS_KEY_ID>wold-test</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>wold-test-secret</AWS_SECRET_ACCESS_KEY>
             <LD_LIBRARY_PATH>${project.basedir}/../server/target/native</LD_LIBRARY_PATH>
           </environmentVariables>
         </configuration>

@@ -13,12 +13,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -175,6 +177,34 @@ class PendingVoteBacklogTest {
                 assertThat(reader.isReadingBacklog()).isTrue();
             }
         }
+    }
+
+    /** With {@code maxLaterBytes} of 0, each interval reads the later records again. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1 << 30})
+    void deliversEachRecordInTheIntervalOfItsCommitTimestamp(long maxLaterBytes) throws InterruptedException {
+        createShards(3_000, new Random(2), 20);
+        var reader = new IntervalReader(createConnection(server.getAddress().getPort()), ARN, 0, maxLaterBytes);
+        long startTimestamp = 0;
+        for (long endTimestamp : new long[] {5, 700, 1_509, 1_510, 2_900, 3_010}) {
+            var delivered = new ConcurrentLinkedQueue<Long>();
+            assertThat(reader.readThrough(
+                            endTimestamp,
+                            records -> records.forEach(record -> delivered.add(record.commitTimestamp)),
+                            (_, _) -> {}))
+                    .isTrue();
+            long minTimestamp = startTimestamp + 1;
+            assertThat(delivered.stream().sorted())
+                    .isNotEmpty()
+                    .containsExactlyElementsOf(Arrays.stream(commitTimestamps)
+                            .flatMapToLong(Arrays::stream)
+                            .filter(timestamp -> minTimestamp <= timestamp && timestamp <= endTimestamp)
+                            .sorted()
+                            .boxed()
+                            .toList());
+            startTimestamp = endTimestamp;
+        }
+        assertThat(reader.readThrough(END_TIMESTAMP + 1, _ -> {}, (_, _) -> {})).isFalse();
     }
 
     @Test

@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 import wold.tools.archive.ArchiveCut;
 import wold.tools.cluster.AdminClient;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.FileLocation;
 
 /** Compares backups, and an archive at the time of each step, with a model, under seeded changes of tables, wrong clocks and kills. */
 class ArchiveModelTest extends BackupTestBase {
@@ -126,7 +127,7 @@ class ArchiveModelTest extends BackupTestBase {
             case BACK_UP -> {
                 Path backup = directory.resolve("backup" + stepCount);
                 runBackup(backup, "").requireSuccess();
-                assertThat(readTables(TableExport.readExports(backup, List.of())))
+                assertThat(readTables(TableExport.readExports(new FileLocation(backup), List.of())))
                         .isEqualTo(tables);
             }
             case KILL_OR_START_ARCHIVER -> {
@@ -204,7 +205,7 @@ class ArchiveModelTest extends BackupTestBase {
 
     private Map<String, TableState> readCut(Instant time) {
         try {
-            var cut = new ArchiveCut(directory.resolve("archive"), time, FileCipher.PLAINTEXT);
+            var cut = new ArchiveCut(new FileLocation(directory.resolve("archive")), time, FileCipher.PLAINTEXT);
             return readTables(cut.writeExports(Set.of(), Files.createTempDirectory(directory, "cut")));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

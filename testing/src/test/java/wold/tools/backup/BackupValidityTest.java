@@ -32,15 +32,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
+import wold.tools.archive.ArchiveOptions;
 import wold.tools.archive.Archiver;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.FileLocation;
 
 /** A backup that succeeds is current, complete and restorable, whatever its items are. */
 class BackupValidityTest extends BackupTestBase {
@@ -97,7 +98,7 @@ class BackupValidityTest extends BackupTestBase {
 
         runBackup(directory, "--table " + arn).requireSuccess();
 
-        assertThat(TableExport.readExports(directory, List.of()))
+        assertThat(TableExport.readExports(new FileLocation(directory), List.of()))
                 .map(export -> export.schema().name())
                 .containsExactly("named-by-arn");
     }
@@ -109,7 +110,7 @@ class BackupValidityTest extends BackupTestBase {
         runBackup(directory, worker + 1).requireSuccess();
         createTable("after");
         runBackup(directory, worker + 0).requireSuccess();
-        assertThat(TableExport.readExports(directory, List.of()))
+        assertThat(TableExport.readExports(new FileLocation(directory), List.of()))
                 .map(export -> export.schema().name())
                 .contains("before")
                 .doesNotContain("after");
@@ -262,14 +263,16 @@ class BackupValidityTest extends BackupTestBase {
                     return blockReader.interceptRequest(operation, body);
                 });
                 var proxyClient = new AdminClient(ClusterFile.read(proxy.clusterFile))) {
-            BackupCommand options = CommandLine.populateCommand(
-                    new BackupCommand(),
-                    "--cluster=" + proxy.clusterFile,
-                    "--output=" + directory.resolve("archive"),
-                    "--continuous");
-            var archiver = new Archiver(options, proxyClient, new PrintWriter(Writer.nullWriter()), nowNanos::get);
+            var archiver = new Archiver(
+                    new FileLocation(directory.resolve("archive")),
+                    FileCipher.PLAINTEXT,
+                    new ArchiveOptions(),
+                    new BackupOptions(),
+                    proxyClient,
+                    new PrintWriter(Writer.nullWriter()),
+                    nowNanos::get);
 
-            assertThatThrownBy(archiver::runArchiver)
+            assertThatThrownBy(archiver::runWithLock)
                     .isInstanceOf(CommandException.class)
                     .hasMessageContaining(expectedMessage);
         } finally {
@@ -297,7 +300,8 @@ class BackupValidityTest extends BackupTestBase {
         Files.writeString(manifest, original.replaceFirst("\"files\":.*", "\"files\":[]}]}"));
         assertThat(runRestore(backup, options).requireFailure()).contains("neither a signature nor a data file");
 
-        Path export = new BackupDirectory(backup).getExportDirectory("signed");
+        Path export =
+                ((FileLocation) new BackupDirectory(new FileLocation(backup)).getExportDirectory("signed")).path();
         Path fileList = export.resolve(BackupDirectory.FILE_LIST_NAME);
         Files.write(fileList, Files.readAllLines(fileList).reversed());
         assertThat(runRestore(export, options + " --partition-key id:S --sort-key rank:N")
@@ -314,7 +318,7 @@ class BackupValidityTest extends BackupTestBase {
         Path backup = directory.resolve("backup");
         String worker = "--table releases --name releases --workers 2 --worker-index ";
         runBackup(backup, worker + 0).requireSuccess();
-        Path partFile = new BackupDirectory(backup).getPartFile(0, 2);
+        Path partFile = ((FileLocation) new BackupDirectory(new FileLocation(backup)).getPartFile(0, 2)).path();
         // Release 0.4.0 writes the bare digest.
         Files.writeString(partFile, Files.readString(partFile).replace("worker-0:", ""));
 
@@ -331,7 +335,8 @@ class BackupValidityTest extends BackupTestBase {
         runBackup(directory, worker + 1).requireSuccess();
         Files.delete(directory.resolve("backup.json"));
         for (int index = 0; index < 2; index++) {
-            Path partFile = new BackupDirectory(directory).getPartFile(index, 2);
+            Path partFile =
+                    ((FileLocation) new BackupDirectory(new FileLocation(directory)).getPartFile(index, 2)).path();
             Files.writeString(partFile, Files.readString(partFile).replace("worker-" + index + ":", ""));
         }
 
@@ -348,7 +353,10 @@ class BackupValidityTest extends BackupTestBase {
 
         assertThat(List.of(0, 1))
                 .map(index -> JsonFiles.readValue(
-                                new BackupDirectory(directory).getPartFile(index, 2), BackupPart.class)
+                                new FileLocation(((FileLocation)
+                                                new BackupDirectory(new FileLocation(directory)).getPartFile(index, 2))
+                                        .path()),
+                                BackupPart.class)
                         .cutDigest())
                 .doesNotHaveDuplicates();
     }
@@ -373,7 +381,7 @@ class BackupValidityTest extends BackupTestBase {
         runBackup(directory, worker + 1).requireSuccess();
         enableTimeToLive("points");
         runBackup(directory, worker + 0).requireSuccess();
-        assertThat(TableExport.readExports(directory, List.of())
+        assertThat(TableExport.readExports(new FileLocation(directory), List.of())
                         .getFirst()
                         .schema()
                         .timeToLiveAttribute())
@@ -534,8 +542,8 @@ class BackupValidityTest extends BackupTestBase {
     @Test
     void measuresABatchInBytesForTheRateLimit() throws IOException {
         String item = "{\"id\":{\"S\":\"" + "€".repeat(100) + "\"}}";
-        try (var reader = new DataFileReader(
-                writeExport("euros", List.of(item)).resolve("AWSDynamoDB/01/data/abc.json.gz"), FileCipher.PLAINTEXT)) {
+        var file = new FileLocation(writeExport("euros", List.of(item)).resolve("AWSDynamoDB/01/data/abc.json.gz"));
+        try (var reader = TableExport.Layout.EXPORT.createReader(file, file.openInput())) {
             assertThat(reader.readBatch().byteCount()).isEqualTo(item.getBytes(UTF_8).length);
         }
     }
@@ -563,7 +571,9 @@ class BackupValidityTest extends BackupTestBase {
         // The cluster recognizes only its latest snapshot.
         runBackup(directory.resolve("later"), "--table " + name).requireSuccess();
         client.callCluster("DeleteTable", Map.of("TableName", name));
-        Path input = isReadAsExport ? new BackupDirectory(backup).getExportDirectory(name) : backup;
+        Path input = isReadAsExport
+                ? ((FileLocation) new BackupDirectory(new FileLocation(backup)).getExportDirectory(name)).path()
+                : backup;
         Path manifest = input.resolve(isReadAsExport ? BackupDirectory.SUMMARY_NAME : "backup.json");
         Files.writeString(
                 manifest,
@@ -606,11 +616,13 @@ class BackupValidityTest extends BackupTestBase {
     }
 
     private static TableSchema readSchema(Path backup) {
-        return TableExport.readExports(backup, List.of()).getFirst().schema();
+        return TableExport.readExports(new FileLocation(backup), List.of())
+                .getFirst()
+                .schema();
     }
 
     private static Map<String, Long> countItems(Path backup) {
-        return TableExport.readExports(backup, List.of()).stream()
+        return TableExport.readExports(new FileLocation(backup), List.of()).stream()
                 .collect(Collectors.toMap(
                         export -> export.schema().name(),
                         export -> export.files().stream()

@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import wold.tools.cluster.AdminClient;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.FileLocation;
 
 class PointInTimeRestoreTest extends BackupTestBase {
     @Test
@@ -150,7 +151,7 @@ class PointInTimeRestoreTest extends BackupTestBase {
     }
 
     private void checkTruncatedIndexIsRefused(Path archive, String key) throws IOException {
-        JsonNode head = JsonFiles.readValue(archive.resolve("head.json"), JsonNode.class);
+        JsonNode head = JsonFiles.readValue(new FileLocation(archive.resolve("head.json")), JsonNode.class);
         Path index = archive.resolve(
                 "%08d/index".formatted(head.required("periodNumber").asInt()));
         Files.write(
@@ -182,8 +183,8 @@ class PointInTimeRestoreTest extends BackupTestBase {
             try (Stream<Path> paths = Files.walk(workDirectory)) {
                 assertThat(paths.filter(Files::isRegularFile))
                         .isNotEmpty()
-                        .allSatisfy(
-                                file -> assertThat(FileCipher.readKeyId(file)).isNotNull());
+                        .allSatisfy(file -> assertThat(FileCipher.readKeyId(new FileLocation(file)))
+                                .isNotNull());
             }
             restore.toHandle().destroy();
             restore.waitFor();

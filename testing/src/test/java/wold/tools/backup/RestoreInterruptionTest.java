@@ -29,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 import wold.node.admin.OperatorApi;
 import wold.runtime.Generations;
 import wold.tools.cluster.AdminClient;
+import wold.tools.location.FileLocation;
 
 /** Restores that a proxy stops or delays at a chosen request. */
 class RestoreInterruptionTest extends BackupTestBase {
@@ -192,7 +193,7 @@ class RestoreInterruptionTest extends BackupTestBase {
                         writeExport("loading", createItems(300)),
                         () -> runBackup(backup, "").requireSuccess())
                 .requireSuccess();
-        assertThat(TableExport.readExports(backup, List.of()))
+        assertThat(TableExport.readExports(new FileLocation(backup), List.of()))
                 .map(export -> export.schema().name())
                 .contains("complete")
                 .noneMatch(name -> name.startsWith("loading"));
@@ -222,7 +223,7 @@ class RestoreInterruptionTest extends BackupTestBase {
                     .requireSuccess();
         }
         assertThat(listTables()).contains("racing");
-        assertThat(TableExport.readExports(directory.resolve("backup"), List.of()))
+        assertThat(TableExport.readExports(new FileLocation(directory.resolve("backup")), List.of()))
                 .noneMatch(backedUp -> backedUp.schema().name().startsWith("racing"));
     }
 
@@ -454,30 +455,6 @@ class RestoreInterruptionTest extends BackupTestBase {
         assertThatThrownBy(() -> restores.getFirst().discardStates(retrying, tables))
                 .hasMessageContaining("has completed");
         assertThat(listTables()).doesNotContainAnyElementsOf(stateNames);
-    }
-
-    /** The proxy answers as a node does before cluster version 5. */
-    @Test
-    void restoresATableWithIdempotencyRequiredBeforeTheFinalization() throws IOException {
-        importTable("guarded", createItems(1));
-        Path backup = directory.resolve("backup");
-        runBackup(backup, "--table guarded").requireSuccess();
-        var retrying = new ClusterClient(client);
-
-        Run run = runThroughProxy(backup, "--table guarded:unguarded --skip-token-wait", (operation, body) -> {
-            if (!operation.equals("CreateTable") || body.contains("IdempotencyRequired")) {
-                return InterceptingProxy.refuseIf(body.contains("IdempotencyRequired"));
-            }
-            var request = (ObjectNode) JsonFiles.MAPPER.readTree(body);
-            return Optional.of(
-                    retrying.sendRequest(operation, request.put("IdempotencyRequired", false), retrying.getNodes()));
-        });
-
-        assertThat(run.requireSuccess()).contains("table unguarded lacks IdempotencyRequired");
-        assertThat(scanTable("unguarded")).hasSize(1);
-        assertThat(runRestore(backup, "--table guarded:guarded_copy --skip-token-wait")
-                        .requireSuccess())
-                .doesNotContain("IdempotencyRequired");
     }
 
     /** The proxy refuses the entry {@code key}, which precedes or follows the result line. */

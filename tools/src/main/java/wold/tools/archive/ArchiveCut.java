@@ -3,6 +3,7 @@ package wold.tools.archive;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 import wold.metadata.TableEvents;
 import wold.time.TimestampClock;
 import wold.tools.backup.ClusterClient;
+import wold.tools.backup.Restore;
 import wold.tools.backup.TableExport;
 import wold.tools.backup.TableSchema;
 import wold.tools.bench.Parallel;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.FileLocation;
+import wold.tools.location.Location;
 
 /** The state of an archive's tables at one commit timestamp: a base, and the changes through that timestamp. */
 public final class ArchiveCut {
@@ -48,12 +52,12 @@ public final class ArchiveCut {
     private boolean allowsInexactTables;
 
     /** Selects the newest restorable time if {@code time} is null. */
-    public ArchiveCut(Path directory, @Nullable Instant time, FileCipher cipher) throws IOException {
+    public ArchiveCut(Location directory, @Nullable Instant time, FileCipher cipher) throws IOException {
         this(directory, time, cipher, Set.of());
     }
 
     /** A cut of this archive among {@code startedCutIds}, which are results of {@link #formatId}, takes precedence over {@code time}. */
-    public ArchiveCut(Path directory, @Nullable Instant time, FileCipher cipher, Set<String> startedCutIds)
+    public ArchiveCut(Location directory, @Nullable Instant time, FileCipher cipher, Set<String> startedCutIds)
             throws IOException {
         this.cipher = cipher;
         archive = new ArchiveDirectory(directory, cipher);
@@ -93,7 +97,7 @@ public final class ArchiveCut {
     }
 
     /** Throws with the restorable times if {@code directory} is an archive. */
-    public static void requireNoArchive(Path directory) {
+    public static void requireNoArchive(Location directory) {
         var archive = new ArchiveDirectory(directory);
         try {
             if (archive.hasManifest()) {
@@ -127,6 +131,12 @@ public final class ArchiveCut {
     public boolean isInHistoryOf(ClusterClient cluster) {
         return ArchiveDescription.fetchDescription(cluster)
                 .hasHistory(archive.readManifest().archiveId(), basePeriod.readStreamArn(), timestamp);
+    }
+
+    /** Returns how long {@code cluster} has run since this cut, or zero unless it has the cut in its history. */
+    public Duration fetchAge(ClusterClient cluster) {
+        long nowTimestamp = ArchiveDescription.fetchDescription(cluster).getTimestamp();
+        return isInHistoryOf(cluster) ? Restore.computeAge(timestamp, nowTimestamp) : Duration.ZERO;
     }
 
     /** Lets {@link #writeExports} accept a table whose items are known but whose definition or existence is not, with a warning. */
@@ -166,7 +176,7 @@ public final class ArchiveCut {
                 int number = table.number();
                 TableSchema schema = table.schema();
                 Path directory = workDirectory.resolve(Integer.toString(number));
-                ArchiveDirectory.createPrivateDirectory(directory.resolve("data"));
+                new FileLocation(directory.resolve("data")).createDirectories();
                 var versions = new VersionPartitions(directory, "", cipher, VersionPartitions.MAX_PARTITION_BYTES);
                 mergeByNumber.put(number, new Merge(schema, directory, versions));
                 baseExports.stream()
@@ -190,7 +200,8 @@ public final class ArchiveCut {
                     }));
             List<TableExport> exports = new ArrayList<>();
             for (Merge merge : mergeByNumber.values()) {
-                exports.add(new TableExport(merge.schema, merge.directory, merge.versions.writeItems(), 0, null, this));
+                exports.add(new TableExport(
+                        merge.schema, new FileLocation(merge.directory), merge.versions.writeItems(), 0, null, this));
             }
             return exports;
         } finally {

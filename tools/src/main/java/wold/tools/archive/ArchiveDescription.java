@@ -49,22 +49,16 @@ record ArchiveDescription(JsonNode json) {
         return json.path("ArchivedTimestamp").asLong();
     }
 
-    /** Returns null while the cluster's version records no table events. */
-    @Nullable
-    Long getEventCount() {
-        return json.has("TableEventCount") ? json.path("TableEventCount").asLong() : null;
-    }
-
-    boolean isVersion5Active() {
-        return getEventCount() != null;
+    long getEventCount() {
+        return json.path("TableEventCount").asLong();
     }
 
     /** Returns the table events after the first {@code previousCount}, or null if this description lacks one. */
     @Nullable
     List<TableEvents.Event> listEventsAfter(@Nullable Long previousCount) {
-        Long count = getEventCount();
+        long count = getEventCount();
         JsonNode events = json.path("TableEvents");
-        if (count == null || previousCount == null || count < previousCount || count - previousCount > events.size()) {
+        if (previousCount == null || count < previousCount || count - previousCount > events.size()) {
             return null;
         }
         return events.valueStream()

@@ -1,40 +1,35 @@
 package wold.tools.archive;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
-import wold.storage.file.Directories;
 import wold.tools.backup.JsonFiles;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 import wold.tools.encryption.ManifestSignature;
+import wold.tools.location.Location;
 
 /** The layout of an archive: {@code archive.json}, and numbered periods. Those are authenticated if {@code cipher} has keys. */
-record ArchiveDirectory(Path path, FileCipher cipher) {
+record ArchiveDirectory(Location path, FileCipher cipher) {
     private static final int VERSION = 1;
-    private static final String LOCK_NAME = "lock";
 
     /** The content of {@code archive.json}. */
     record Manifest(int version, String archiveId, boolean encrypted) {}
 
     /** Reads any archive without authentication, as for its windows and its retention, which need no key. */
-    ArchiveDirectory(Path path) {
+    ArchiveDirectory(Location path) {
         this(path, FileCipher.PLAINTEXT);
     }
 
     boolean hasManifest() {
-        return Files.exists(getManifestFile());
+        return getManifestFile().exists();
     }
 
     Manifest readManifest() {
@@ -51,29 +46,41 @@ record ArchiveDirectory(Path path, FileCipher cipher) {
         return JsonFiles.readValue(getManifestFile(), Manifest.class);
     }
 
-    /** Creates the archive unless it exists, and excludes other writers until the result is closed. */
-    FileChannel openForWriting() throws IOException {
-        createPrivateDirectory(path);
+    /** Creates the archive unless it exists. */
+    ArchiveLock openForWriting(boolean locksDirectory) throws IOException {
+        path.createDirectories();
         if (!hasManifest()
-                && listNames().stream().anyMatch(name -> !name.equals(LOCK_NAME) && !name.endsWith(".tmp"))) {
+                && path.listNames().stream()
+                        .anyMatch(name -> !name.equals(ArchiveLock.FILE_NAME) && !name.endsWith(".tmp"))) {
             throw new CommandException("output directory " + path + " is neither empty nor an archive");
         }
-        FileChannel lock =
-                FileChannel.open(path.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (lock.tryLock() == null) {
-            lock.close();
-            throw new CommandException("another `backup --continuous` is writing to " + path);
-        }
+        ArchiveLock lock = locksDirectory ? ArchiveLock.lockIfDirectory(path) : ArchiveLock.NONE;
         if (!hasManifest()) {
-            JsonFiles.writeFile(
-                    getManifestFile(),
-                    JsonFiles.encodeLines(List.of(new Manifest(
+            getManifestFile()
+                    .writeNewFile(JsonFiles.encodeLines(List.of(new Manifest(
                             VERSION,
                             UUID.randomUUID().toString(),
                             !cipher.keys().isEmpty()))));
-            JsonFiles.syncPath(path.resolve(".."));
+            path.resolve("..").sync();
+        }
+        if (lock.equals(ArchiveLock.NONE)) {
+            requireConditionalWrites();
         }
         return lock;
+    }
+
+    /** Some servers ignore the conditions, on which an archive without a lock depends. */
+    private void requireConditionalWrites() {
+        try {
+            getManifestFile().writeNewFile(JsonFiles.readBytes(getManifestFile()));
+        } catch (UncheckedIOException exception) {
+            if (exception.getCause() instanceof FileAlreadyExistsException) {
+                return;
+            }
+            throw exception;
+        }
+        throw new CommandException(
+                "the server of " + path + " ignores If-None-Match, but an archive needs conditional writes");
     }
 
     void requireMatchingCipher() {
@@ -97,9 +104,15 @@ record ArchiveDirectory(Path path, FileCipher cipher) {
                 break;
             }
             period.addSigningKeyIds(missingIds);
-            addKeyIds(period.path().resolve("data"), missingIds);
-            if (period.readBaseEnd().isPresent()) {
-                addKeyIds(period.getBaseDirectory(), missingIds);
+            // A signed period can have a hundred thousand files.
+            if (!period.isSigned()) {
+                addKeyIds(period.path().resolve("data"), missingIds);
+            }
+            Optional<Period.BaseEnd> base = period.readBaseEnd();
+            if (base.isPresent()) {
+                if (!period.isSigned()) {
+                    addKeyIds(period.getBaseDirectory(base.get()), missingIds);
+                }
                 break;
             }
         }
@@ -112,37 +125,34 @@ record ArchiveDirectory(Path path, FileCipher cipher) {
     }
 
     /** It parses no manifest, so that a damaged or lost file does not keep the archiver from writing the next base. */
-    private static void addKeyIds(Path directory, Set<String> keyIds) throws IOException {
-        if (Files.notExists(directory)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path file : paths.filter(Files::isRegularFile).toList()) {
-                Optional.ofNullable(
-                                file.endsWith("backup.json")
-                                        ? ManifestSignature.readKeyId(Files.readAllBytes(file))
-                                        : FileCipher.readKeyId(file))
-                        .ifPresent(keyIds::add);
-            }
+    private static void addKeyIds(Location directory, Set<String> keyIds) throws IOException {
+        for (Location file : directory.listFiles()) {
+            Optional.ofNullable(
+                            file.getName().equals("backup.json")
+                                    ? ManifestSignature.readKeyId(JsonFiles.readBytes(file))
+                                    : FileCipher.readKeyId(file))
+                    .ifPresent(keyIds::add);
         }
     }
 
     /** Returns the periods, oldest first. */
-    List<Period> listPeriods() throws IOException {
+    List<Period> listPeriods() {
         String archiveId = readSignedId();
-        return listNames().stream()
-                .filter(name -> name.matches("[0-9]{8}"))
-                .sorted()
-                .map(name -> Period.openPeriod(path.resolve(name), cipher, archiveId))
+        return listPeriodNumbers().stream()
+                .map(number -> Period.openPeriod(getPeriodDirectory(number), cipher, archiveId))
                 .filter(Period::hasIndex)
                 .toList();
     }
 
-    Period createPeriod(Period.Header header, Checkpoint first) throws IOException {
-        List<Period> periods = listPeriods();
-        int lastNumber = periods.isEmpty() ? 0 : periods.getLast().getNumber();
+    /** It skips a directory without an index, which another archiver may be writing. */
+    int findNextPeriodNumber() {
+        return listPeriodNumbers().stream().reduce(0, Math::max) + 1;
+    }
+
+    /** Fails if another archiver has taken {@code number}. */
+    Period createPeriod(int number, Period.Header header, Checkpoint first) {
         var period = new Period(
-                path.resolve(String.format(Locale.ROOT, "%08d", lastNumber + 1)),
+                getPeriodDirectory(number),
                 cipher,
                 readSignedId(),
                 header.signing() == null ? null : header.signing().startTimestamp());
@@ -150,22 +160,29 @@ record ArchiveDirectory(Path path, FileCipher cipher) {
         return period;
     }
 
-    static void createPrivateDirectory(Path directory) throws IOException {
-        Directories.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    /** Also deletes what an interrupted creation or deletion has left of a period. */
+    void deletePeriodsBefore(int firstNumber) {
+        listPeriodNumbers().stream()
+                .filter(number -> number < firstNumber)
+                .forEach(number -> new Period(getPeriodDirectory(number), cipher, "", null).deleteFiles());
+    }
+
+    private List<Integer> listPeriodNumbers() {
+        return path.listNames().stream()
+                .filter(name -> name.matches("[0-9]{8}"))
+                .map(Integer::valueOf)
+                .toList();
+    }
+
+    private Location getPeriodDirectory(int number) {
+        return path.resolve(String.format(Locale.ROOT, "%08d", number));
     }
 
     private String readSignedId() {
         return cipher.keys().isEmpty() ? "" : readManifest().archiveId();
     }
 
-    private List<String> listNames() throws IOException {
-        try (Stream<Path> entries = Files.list(path)) {
-            return entries.map(entry -> entry.toFile().getName()).toList();
-        }
-    }
-
-    private Path getManifestFile() {
+    private Location getManifestFile() {
         return path.resolve("archive.json");
     }
 }

@@ -1,12 +1,11 @@
 package wold.tools.archive;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import wold.tools.backup.JsonFiles;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.ManifestSignature;
+import wold.tools.location.Location;
 
 /** The signed content of {@code head.json}: a restorable checkpoint. It follows the index, and shows the removal of the last lines or periods. */
 record ArchiveHead(int periodNumber, long timestamp) {
@@ -17,8 +16,8 @@ record ArchiveHead(int periodNumber, long timestamp) {
         if (!hasSignedPeriod(archive)) {
             return NONE;
         }
-        Path file = getFile(archive);
-        byte[] content = Files.exists(file) ? JsonFiles.readBytes(file) : new byte[0];
+        Location file = getFile(archive);
+        byte[] content = file.exists() ? JsonFiles.readBytes(file) : new byte[0];
         if (!ManifestSignature.verifySignature(file, content, formatContext(archive), archive.cipher())) {
             throw new CommandException(
                     "the latest time is unknown, because %s is missing or fails authentication; choose a time. The archive covers %s"
@@ -28,17 +27,31 @@ record ArchiveHead(int periodNumber, long timestamp) {
     }
 
     /** Must precede the first signed period. */
-    static void initializeHead(ArchiveDirectory archive) throws IOException {
+    static void initializeHead(ArchiveDirectory archive) {
         if (!hasSignedPeriod(archive)) {
             NONE.writeHead(archive);
         }
     }
 
+    /** Keeps the file if it names a later checkpoint, which another archiver has appended. */
     void writeHead(ArchiveDirectory archive) {
-        JsonFiles.writeFile(
-                getFile(archive),
-                ManifestSignature.addSignature(
-                        JsonFiles.encodeLines(List.of(this)), formatContext(archive), archive.cipher()));
+        String context = formatContext(archive);
+        getFile(archive)
+                .updateFile(content -> isPassedBy(content, context, archive)
+                        ? content
+                        : ManifestSignature.addSignature(
+                                JsonFiles.encodeLines(List.of(this)), context, archive.cipher()));
+    }
+
+    private boolean isPassedBy(byte[] content, String context, ArchiveDirectory archive) {
+        try {
+            ArchiveHead stored = JsonFiles.parseValue(getFile(archive), content, ArchiveHead.class);
+            return ManifestSignature.verifySignature(getFile(archive), content, context, archive.cipher())
+                    && stored.periodNumber >= periodNumber
+                    && stored.timestamp >= timestamp;
+        } catch (CommandException _) {
+            return false;
+        }
     }
 
     /** Throws if {@code latest} precedes this checkpoint. */
@@ -51,12 +64,12 @@ record ArchiveHead(int periodNumber, long timestamp) {
         }
     }
 
-    private static boolean hasSignedPeriod(ArchiveDirectory archive) throws IOException {
+    private static boolean hasSignedPeriod(ArchiveDirectory archive) {
         return !archive.cipher().keys().isEmpty()
                 && archive.listPeriods().stream().anyMatch(Period::isSigned);
     }
 
-    private static Path getFile(ArchiveDirectory archive) {
+    private static Location getFile(ArchiveDirectory archive) {
         return archive.path().resolve("head.json");
     }
 

@@ -28,27 +28,26 @@ public final class ArchiveOptions {
             paramLabel = "DURATION",
             converter = DurationConverter.class,
             description = "With --continuous: the period that stays restorable, such as 12h. Default: 35d.")
-    Duration retention = Duration.ofDays(35);
+    public volatile Duration retention = Duration.ofDays(35);
 
     @Option(
             names = "--base-interval",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
             description = "With --continuous: the time between two bases. Default: 1d.")
-    Duration baseInterval = Duration.ofDays(1);
+    public Duration baseInterval = Duration.ofDays(1);
 
     @Option(
             names = "--site",
             paramLabel = "SITE",
             description = "With --continuous: the site to read the changes from. Default: the last.")
-    @Nullable
-    String site;
+    public @Nullable String site;
 
     int getRetentionDays() {
         return (int) Math.max(1, retention.toDays());
     }
 
-    static final class DurationConverter implements CommandLine.ITypeConverter<Duration> {
+    public static final class DurationConverter implements CommandLine.ITypeConverter<Duration> {
         @Override
         public Duration convert(String text) {
             Matcher matcher = DURATION.matcher(text);

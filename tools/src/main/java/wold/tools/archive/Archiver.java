@@ -5,31 +5,32 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
-import wold.client.stream.StreamTransaction;
-import wold.client.stream.TransactionReader;
-import wold.tools.backup.BackupCommand;
+import wold.client.stream.IntervalReader;
+import wold.client.stream.StreamRecord;
+import wold.tools.backup.BackupOptions;
 import wold.tools.backup.ClusterClient;
 import wold.tools.backup.DataFile;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
+import wold.tools.location.Location;
 
-/** One run of {@code wold backup --continuous}. It appends a checkpoint in each cycle, while another thread writes a base. */
+/** One run of a continuous backup, by a command or by the cluster's runner. It appends a checkpoint in each cycle, while another thread writes a base. */
 public final class Archiver {
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(1_500);
     private static final Duration CATCH_UP_REPORT_INTERVAL = Duration.ofSeconds(3);
-    private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
-    private final BackupCommand options;
+    private final ArchiveOptions options;
     private final AdminClient adminClient;
     private final ClusterClient cluster;
     private final CatalogWatcher catalog;
@@ -44,24 +45,40 @@ public final class Archiver {
      */
     private long reportedTimestamp;
 
-    public Archiver(BackupCommand options, AdminClient adminClient, PrintWriter log) {
-        this(options, adminClient, log, System::nanoTime);
+    private ArchiveLock lock = ArchiveLock.NONE;
+    private Runnable checkpointListener = () -> {};
+
+    public Archiver(
+            Location location,
+            FileCipher cipher,
+            ArchiveOptions options,
+            BackupOptions baseOptions,
+            AdminClient adminClient,
+            PrintWriter log) {
+        this(location, cipher, options, baseOptions, adminClient, log, System::nanoTime);
     }
 
     /** {@code stallClockNanos} measures for how long the archive has not advanced. */
-    public Archiver(BackupCommand options, AdminClient adminClient, PrintWriter log, LongSupplier stallClockNanos) {
+    public Archiver(
+            Location location,
+            FileCipher cipher,
+            ArchiveOptions options,
+            BackupOptions baseOptions,
+            AdminClient adminClient,
+            PrintWriter log,
+            LongSupplier stallClockNanos) {
         stallDetector = new StallDetector(ClusterClient.RETRY_TIMEOUT, stallClockNanos);
         this.options = options;
         this.adminClient = adminClient;
         this.log = log;
         cluster = new ClusterClient(adminClient);
         catalog = new CatalogWatcher(cluster);
-        archive = new ArchiveDirectory(options.outputDirectory, options.cipher);
-        baseWriter = new BaseWriter(options, adminClient, new ArchiveDirectory(archive.path()), log);
+        archive = new ArchiveDirectory(location, cipher);
+        baseWriter = new BaseWriter(options, baseOptions, adminClient, new ArchiveDirectory(archive.path()), log);
     }
 
     /** Ends the cluster's recording. Returns the summary line. */
-    public String stopRecording() {
+    public static String stopRecording(ClusterClient cluster) {
         ArchiveDescription description = ArchiveDescription.fetchDescription(cluster);
         if (description.getStreamArn().isEmpty()) {
             return "The cluster has no continuous backup.";
@@ -71,9 +88,23 @@ public final class Archiver {
     }
 
     /** Runs until the thread is interrupted, or an error occurs that a retry cannot change. */
-    public void runArchiver() {
-        try (var _ = archive.openForWriting();
+    public void runWithLock() {
+        runArchiver(true);
+    }
+
+    /**
+     * Like {@link #runWithLock}, for an access key that the cluster revokes before another archiver reads the archive. {@code listener} is
+     * called after each checkpoint.
+     */
+    public void runAsRunner(Runnable listener) {
+        checkpointListener = listener;
+        runArchiver(false);
+    }
+
+    private void runArchiver(boolean locksDirectory) {
+        try (var openLock = archive.openForWriting(locksDirectory);
                 baseWriter) {
+            lock = openLock;
             archive.requireMatchingCipher();
             archive.requireKeysOfLastBase();
             String archiveId = archive.readManifest().archiveId();
@@ -118,7 +149,7 @@ public final class Archiver {
                     Math.max(reportedTimestamp, checkpoints.getLast().timestamp());
             ArchiveDescription description = ArchiveDescription.fetchDescription(cluster);
             // The next period would vouch for one whose signatures were removed.
-            if (needsSignatures(description)
+            if (archive.cipher().signsManifests()
                     && !periods.getLast().isSigned()
                     && !UnsignedPeriods.hasUnsignedHistory(archive)) {
                 log.printf(
@@ -142,13 +173,14 @@ public final class Archiver {
 
     private Period startRecording(String archiveId) throws IOException, InterruptedException {
         baseWriter.close();
+        int number = archive.findNextPeriodNumber();
         Map<String, Object> request = Map.of(
                 "Action",
                 "START",
                 "ArchiveId",
                 archiveId,
                 "RetentionDays",
-                options.archive.getRetentionDays(),
+                options.getRetentionDays(),
                 "StreamId",
                 ArchiveDescription.fetchDescription(cluster).getHighestId());
         if (cluster.callUnlessError("UpdateArchive", request, "ResourceInUseException")
@@ -177,22 +209,23 @@ public final class Archiver {
         reportedTimestamp = start.getArchivedTimestamp();
         // archiveChanges detects a refusal.
         var _ = reportProgress(start, startTimestamp, first, new TableWindows());
-        return createPeriod(start, first, false);
+        return createPeriod(number, start, first, false);
     }
 
-    /** Until the upgrade is finalized, release 0.4.0 may continue the archive, and it appends unsigned lines. */
-    private boolean needsSignatures(ArchiveDescription description) {
-        return options.cipher.signsManifests() && description.isVersion5Active();
-    }
-
-    private Period createPeriod(ArchiveDescription description, Checkpoint first, boolean continuesUnsignedPeriod)
-            throws IOException {
-        if (!needsSignatures(description)) {
-            return archive.createPeriod(description.createPeriodHeader(null), first);
+    /**
+     * {@code number} must be chosen before the request for {@code description}. A runner that is replaced after that request then cannot
+     * create a period after one of its successor.
+     */
+    private Period createPeriod(
+            int number, ArchiveDescription description, Checkpoint first, boolean continuesUnsignedPeriod) {
+        if (!archive.cipher().signsManifests()) {
+            return archive.createPeriod(number, description.createPeriodHeader(null), first);
         }
         ArchiveHead.initializeHead(archive);
         return archive.createPeriod(
-                description.createPeriodHeader(new Period.Signing(first.timestamp(), continuesUnsignedPeriod)), first);
+                number,
+                description.createPeriodHeader(new Period.Signing(first.timestamp(), continuesUnsignedPeriod)),
+                first);
     }
 
     /** Returns once the cluster no longer continues the archive. */
@@ -202,7 +235,8 @@ public final class Archiver {
         List<Checkpoint> checkpoints = period.readCheckpoints();
         Checkpoint first = checkpoints.getFirst();
         Checkpoint last = period.readCheckpointsWithTables(checkpoints.size() - 1, checkpoints.size() - 1)
-                .getFirst();
+                .getFirst()
+                .withoutChanges();
         ArchiveDescription start = ArchiveDescription.fetchDescription(cluster);
         var windows = TableWindows.readWindows(new ArchiveDirectory(archive.path()), this::logDamage);
         // The increment reveals a rollback to disks from before this run, during the first read of the changes.
@@ -211,95 +245,89 @@ public final class Archiver {
             return;
         }
         String site = Objects.requireNonNullElse(
-                options.archive.site, adminClient.getClusterFile().listSites().getLast());
-        Deque<StreamTransaction> pending = new ArrayDeque<>();
-        try (var reader = TransactionReader.openReaderAfter(
-                adminClient.connectToStreams(site), List.of(start.getStreamArn()), last.timestamp())) {
-            while (true) {
-                baseWriter.requireProgress(windows.hasBase());
-                baseWriter.ensureBase(period);
-                long startNanos = System.nanoTime();
-                CatalogWatcher.Catalog endCatalog = catalog.fetchCatalog(last.eventCount());
-                ArchiveDescription end = endCatalog.description();
-                if (!end.hasHistory(archiveId, streamArn, reportedTimestamp)) {
+                options.site, adminClient.getClusterFile().listSites().getLast());
+        var reader = IntervalReader.openReaderAfter(
+                adminClient.connectToStreams(site), start.getStreamArn(), last.timestamp());
+        while (true) {
+            // A successor checks this before it appends, so it never extends a period that its predecessor continues in
+            // the next.
+            if (baseWriter.isNextBaseDue(period, first, last, archive.cipher().signsManifests())) {
+                int number = archive.findNextPeriodNumber();
+                ArchiveDescription current = ArchiveDescription.fetchDescription(cluster);
+                if (!current.hasHistory(archiveId, streamArn, reportedTimestamp)) {
                     return;
                 }
-                // The clock of another node can be behind.
-                long timestamp = Math.max(end.getTimestamp(), reportedTimestamp + 1);
-                Checkpoint previous = last;
-                List<DataFile> files =
-                        writeChanges(reader, pending, period, last.timestamp(), timestamp, readTimestamp -> {
-                            // The report after the last change detects a refusal.
-                            var _ = reportProgress(end, readTimestamp, previous, windows);
-                        });
-                // The records may have come from a cluster that was rolled back, or that stopped recording, meanwhile.
-                if (!reportProgress(end, timestamp, last, windows)) {
-                    return;
-                }
-                var checkpoint = new Checkpoint(
-                        timestamp,
-                        end.getWallMillis(),
-                        files,
-                        end.getDeletionCount(),
-                        endCatalog.tables(),
-                        end.getEventCount(),
-                        end.listEventsAfter(last.eventCount()),
-                        end.parseDeletedTables(),
-                        end.parsePreviousDefinitions());
-                period.appendCheckpoint(checkpoint, last);
-                last = checkpoint.withoutChanges();
-                stallDetector.recordCheckpoint();
-                baseWriter.completeBase(period, last);
-                windows.addCheckpoint(last, period.readBaseEnd());
-                if (period.isSigned() && windows.hasBase()) {
-                    new ArchiveHead(period.getNumber(), last.timestamp()).writeHead(archive);
-                }
-                if (!reportProgress(end, timestamp, last, windows)) {
-                    return;
-                }
-                if (baseWriter.isNextBaseDue(period, first, last, needsSignatures(end))) {
-                    ArchiveDescription current = ArchiveDescription.fetchDescription(cluster);
-                    if (!current.hasHistory(archiveId, streamArn, reportedTimestamp)) {
-                        return;
-                    }
-                    period = createPeriod(current, last, !period.isSigned());
-                    first = last;
-                }
-                Thread.sleep(CHECKPOINT_INTERVAL.minusNanos(System.nanoTime() - startNanos));
+                period = createPeriod(number, current, last, !period.isSigned());
+                first = last;
             }
+            baseWriter.requireProgress(windows.hasBase());
+            baseWriter.ensureBase(period, lock);
+            long startNanos = System.nanoTime();
+            CatalogWatcher.Catalog endCatalog = catalog.fetchCatalog(last.eventCount());
+            ArchiveDescription end = endCatalog.description();
+            if (!end.hasHistory(archiveId, streamArn, reportedTimestamp)) {
+                return;
+            }
+            // The clock of another node can be behind.
+            long timestamp = Math.max(end.getTimestamp(), reportedTimestamp + 1);
+            Checkpoint previous = last;
+            List<DataFile> files = writeChanges(reader, period, last.timestamp(), timestamp, readTimestamp -> {
+                // The report after the last change detects a refusal.
+                var _ = reportProgress(end, readTimestamp, previous, windows);
+            });
+            // The records may have come from a cluster that was rolled back, or that stopped recording, meanwhile.
+            if (files == null || !reportProgress(end, timestamp, last, windows)) {
+                return;
+            }
+            var checkpoint = new Checkpoint(
+                    timestamp,
+                    end.getWallMillis(),
+                    files,
+                    end.getDeletionCount(),
+                    endCatalog.tables(),
+                    end.getEventCount(),
+                    end.listEventsAfter(last.eventCount()),
+                    end.parseDeletedTables(),
+                    end.parsePreviousDefinitions());
+            period.appendCheckpoint(checkpoint, last);
+            last = checkpoint.withoutChanges();
+            stallDetector.recordCheckpoint();
+            baseWriter.completeBase(period, last);
+            windows.addCheckpoint(last, period.readBaseEnd());
+            if (period.isSigned() && windows.hasBase()) {
+                new ArchiveHead(period.getNumber(), last.timestamp()).writeHead(archive);
+            }
+            if (!reportProgress(end, timestamp, last, windows)) {
+                return;
+            }
+            checkpointListener.run();
+            Thread.sleep(CHECKPOINT_INTERVAL.minusNanos(System.nanoTime() - startNanos));
         }
     }
 
     /**
-     * Writes and syncs the transactions through {@code endTimestamp}, and leaves later ones in {@code pending}.
+     * Writes the changes through {@code endTimestamp} durably, or returns null if the stream has ended.
      * During a catch-up it passes its progress to {@code reportTimestamp}, because the cluster stops recording once its last report has expired.
      */
-    private List<DataFile> writeChanges(
-            TransactionReader reader,
-            Deque<StreamTransaction> pending,
-            Period period,
-            long startTimestamp,
-            long endTimestamp,
-            LongConsumer reportTimestamp)
-            throws IOException, InterruptedException {
-        long reportNanos = System.nanoTime();
-        try (var writer = new ChangeWriter(period, startTimestamp, period.getWritingCipher())) {
-            while (true) {
-                while (!pending.isEmpty() && pending.getFirst().position().commitTimestamp() <= endTimestamp) {
-                    pending.removeFirst().records().forEach(record -> writer.addLine(record.getJson()));
-                }
-                if (reader.getPosition().commitTimestamp() >= endTimestamp || reader.isEnded()) {
-                    return writer.finishFiles();
-                }
-                long readTimestamp = reader.getPosition().commitTimestamp();
-                if (readTimestamp > reportedTimestamp
-                        && System.nanoTime() - reportNanos > CATCH_UP_REPORT_INTERVAL.toNanos()) {
-                    reportTimestamp.accept(readTimestamp);
-                    reportNanos = System.nanoTime();
-                }
-                pending.addAll(reader.pollTransactions(POLL_TIMEOUT));
-                stallDetector.checkPosition(reader.getPosition().commitTimestamp(), reader.isReadingBacklog());
-            }
+    private @Nullable List<DataFile> writeChanges(
+            IntervalReader reader, Period period, long startTimestamp, long endTimestamp, LongConsumer reportTimestamp)
+            throws InterruptedException {
+        var reportNanos = new AtomicLong(System.nanoTime());
+        try (var writer =
+                new ChangeWriter(period, startTimestamp, period.getWritingCipher(), lock.createNameSuffix())) {
+            boolean isComplete = reader.readThrough(
+                    endTimestamp,
+                    records -> writer.addLines(
+                            records.stream().map(StreamRecord::getJson).toList()),
+                    (readTimestamp, isReadingBacklog) -> {
+                        stallDetector.checkPosition(readTimestamp, isReadingBacklog);
+                        if (readTimestamp > reportedTimestamp
+                                && System.nanoTime() - reportNanos.get() > CATCH_UP_REPORT_INTERVAL.toNanos()) {
+                            reportTimestamp.accept(readTimestamp);
+                            reportNanos.set(System.nanoTime());
+                        }
+                    });
+            return isComplete ? writer.finishFiles() : null;
         }
     }
 
@@ -315,15 +343,14 @@ public final class Archiver {
                 "LatestMillis",
                 Long.toString(last.wallMillis()),
                 "RetentionDays",
-                options.archive.getRetentionDays()));
-        List<Map<String, String>> tables =
-                windows.getEarliestMillisByTableId(options.archive.retention).entrySet().stream()
-                        .map(entry -> Map.of(
-                                "TableId",
-                                entry.getKey(),
-                                "EarliestMillis",
-                                entry.getValue().toString()))
-                        .toList();
+                options.getRetentionDays()));
+        List<Map<String, String>> tables = windows.getEarliestMillisByTableId(options.retention).entrySet().stream()
+                .map(entry -> Map.of(
+                        "TableId",
+                        entry.getKey(),
+                        "EarliestMillis",
+                        entry.getValue().toString()))
+                .toList();
         if (!tables.isEmpty()) {
             request.put("Tables", tables);
         }

@@ -3,25 +3,26 @@ package wold.tools.archive;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import org.agrona.IoUtil;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import wold.time.TimestampClock;
 import wold.tools.backup.Backup;
-import wold.tools.backup.BackupCommand;
+import wold.tools.backup.BackupOptions;
 import wold.tools.backup.ClusterClient;
 import wold.tools.backup.RestoreTables;
 import wold.tools.backup.SnapshotInUseException;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
+import wold.tools.location.Location;
 
 /** Writes the base of a period on its own thread, and then deletes the periods that have left the retention. */
 final class BaseWriter implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
     private static final int MAX_ATTEMPT_COUNT = 4;
 
-    private final BackupCommand options;
+    private final ArchiveOptions options;
+    private final BackupOptions backupOptions;
     private final AdminClient adminClient;
     private final ArchiveDirectory archive;
     private final PrintWriter log;
@@ -36,7 +37,13 @@ final class BaseWriter implements AutoCloseable {
     /** The last failure of the running task, once all of {@link #MAX_ATTEMPT_COUNT} attempts have failed or an error has ended it. */
     private volatile @Nullable CommandException lastingFailure;
 
-    BaseWriter(BackupCommand options, AdminClient adminClient, ArchiveDirectory archive, PrintWriter log) {
+    BaseWriter(
+            ArchiveOptions options,
+            BackupOptions backupOptions,
+            AdminClient adminClient,
+            ArchiveDirectory archive,
+            PrintWriter log) {
+        this.backupOptions = backupOptions;
         this.options = options;
         this.adminClient = adminClient;
         this.archive = archive;
@@ -51,9 +58,9 @@ final class BaseWriter implements AutoCloseable {
         }
     }
 
-    void ensureBase(Period period) {
+    void ensureBase(Period period, ArchiveLock lock) {
         if (!isRunning() && pendingBase == null && period.readBaseEnd().isEmpty()) {
-            startThread("complete the base of " + period.path(), () -> writeBase(period));
+            startThread("complete the base of " + period.path(), () -> writeBase(period, lock.createNameSuffix()));
         }
     }
 
@@ -67,24 +74,25 @@ final class BaseWriter implements AutoCloseable {
             period.writeBaseEnd(base.end());
             pendingBase = null;
             log.printf("%s%n", base.summary()).flush();
-            startThread("delete the expired periods", this::deleteExpiredPeriods);
+            startThread("delete the expired periods", () -> {
+                period.deleteOtherBases();
+                deleteExpiredPeriods();
+            });
         }
     }
 
     /** A table that is older than the period, and that its base lacks, needs a new base: a restore or an undeletion has added it. So does the start of signatures. */
     boolean isNextBaseDue(Period period, Checkpoint first, Checkpoint last, boolean needsSignatures) {
-        if (isRunning()
-                || period.readBaseEnd()
-                        .filter(end -> end.timestamp() <= last.timestamp())
-                        .isEmpty()) {
+        Period.BaseEnd base = isRunning() ? null : period.readBaseEnd().orElse(null);
+        if (base == null || base.timestamp() > last.timestamp()) {
             return false;
         }
         return (needsSignatures && !period.isSigned())
                 || TimestampClock.getElapsedMillis(first.timestamp(), last.timestamp())
-                        >= options.archive.baseInterval.toMillis()
+                        >= options.baseInterval.toMillis()
                 || last.requireTables().entrySet().stream()
-                        .anyMatch(table -> !RestoreTables.isInternal(table.getValue())
-                                && !period.readBaseEnd().orElseThrow().coversTable(table.getKey()));
+                        .anyMatch(table ->
+                                !RestoreTables.isInternal(table.getValue()) && !base.coversTable(table.getKey()));
     }
 
     /** Cancels the current base. Another one can follow. */
@@ -130,39 +138,44 @@ final class BaseWriter implements AutoCloseable {
             } catch (IOException | RuntimeException exception) {
                 if (attemptCount >= MAX_ATTEMPT_COUNT) {
                     lastingFailure = new CommandException(
-                            "cannot %s in %d attempts: %s".formatted(description, attemptCount, exception.getMessage()),
+                            "cannot %s in %d attempts: %s"
+                                    .formatted(description, attemptCount, CommandException.describeFailure(exception)),
                             exception);
                 }
-                log.printf("Cannot %s, and will retry: %s%n", description, exception.getMessage())
+                log.printf("Cannot %s, and will retry: %s%n", description, CommandException.describeFailure(exception))
                         .flush();
                 LockSupport.parkNanos(isCancelled ? 0 : RETRY_DELAY.toNanos());
             }
         }
     }
 
-    private void writeBase(Period period) throws IOException {
-        IoUtil.delete(period.getBaseDirectory().toFile(), false);
+    private void writeBase(Period period, String nameSuffix) {
+        Location directory = period.getBaseDirectory(nameSuffix);
+        directory.deleteTree();
         var cluster = new ClusterClient(adminClient);
-        var backup = new Backup(options, period.getBaseDirectory(), period.getWritingCipher(), adminClient, log);
-        String summary = backup.runBackup();
+        var backup = new Backup(backupOptions, directory, period.getWritingCipher(), adminClient, log);
+        String summary;
+        try {
+            summary = backup.runBackup();
+        } catch (RuntimeException exception) {
+            // A full destination would stay full.
+            CloseHelper.quietClose(directory::deleteTree);
+            throw exception;
+        }
         long endTimestamp = cluster.fenceTimestamps();
         var end = new Period.BaseEnd(
                 endTimestamp,
                 ArchiveDescription.fetchDescription(cluster).getWallMillis(),
                 backup.getTableNameByNumber(),
                 period.readHeader().nextTableNumber(),
-                period.computeManifestMd5());
+                Period.computeManifestMd5(directory),
+                nameSuffix.isEmpty() ? null : nameSuffix);
         pendingBase = new PendingBase(period, end, summary);
     }
 
     private void deleteExpiredPeriods() throws IOException {
-        List<Period> periods = archive.listPeriods();
-        int expiredCount = Coverage.readCoverage(archive)
-                .findOldestRequiredPeriod(options.archive.retention)
-                .map(periods::indexOf)
-                .orElse(0);
-        for (Period period : periods.subList(0, expiredCount)) {
-            period.deleteFiles();
-        }
+        Coverage.readCoverage(archive)
+                .findOldestRequiredPeriod(options.retention)
+                .ifPresent(oldest -> archive.deletePeriodsBefore(oldest.getNumber()));
     }
 }

@@ -2,56 +2,73 @@ package wold.tools.archive;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
 import org.agrona.CloseHelper;
 import wold.tools.backup.DataFile;
 import wold.tools.backup.DataFileWriter;
-import wold.tools.bench.Parallel;
 import wold.tools.encryption.FileCipher;
 
 /** Writes the changes of one checkpoint: to one file, or to several at once if they are many. */
 final class ChangeWriter implements AutoCloseable {
-    private static final int MAX_FILE_COUNT = 4;
-    static final int CHUNK_BYTES = 8 << 20;
+    static final int CHUNK_BYTES = 1 << 20;
+
+    /** The upload of each holds a part in memory. */
+    private static final int MAX_FILE_COUNT = 8;
 
     private final List<DataFileWriter> writers = new ArrayList<>();
 
-    /** The lines that are not written yet, for each of the first writers. */
-    private final List<List<byte[]>> chunks = new ArrayList<>();
+    /** The last one that was used comes first, so that a further file exists only if all others were busy. */
+    private final Deque<DataFileWriter> idleWriters = new ConcurrentLinkedDeque<>();
 
-    private long lastChunkBytes;
+    private final Semaphore writerPermits;
 
-    /** Replaces the files of an incomplete checkpoint after {@code startTimestamp}. */
-    ChangeWriter(Period period, long startTimestamp, FileCipher cipher) throws IOException {
+    /** The lines that are not written yet. */
+    private List<byte[]> chunk = new ArrayList<>();
+
+    private long chunkBytes;
+
+    /** {@code nameSuffix} is as in {@link ArchiveLock#createNameSuffix}. Without one, this replaces the files of an incomplete checkpoint. */
+    ChangeWriter(Period period, long startTimestamp, FileCipher cipher, String nameSuffix) {
         for (int index = 0; index < MAX_FILE_COUNT; index++) {
-            String key = "data/" + startTimestamp + "-" + index + ".json.gz";
-            Files.deleteIfExists(period.path().resolve(key));
+            String key = "data/" + startTimestamp + "-" + index + nameSuffix + ".json.gz";
+            if (nameSuffix.isEmpty()) {
+                period.path().resolve(key).deleteTree();
+            }
             writers.add(new DataFileWriter(period.path(), key, cipher));
         }
+        idleWriters.addAll(writers);
+        writerPermits =
+                new Semaphore(Math.min(MAX_FILE_COUNT, Runtime.getRuntime().availableProcessors()));
     }
 
-    void addLine(byte[] json) {
-        if (chunks.size() == MAX_FILE_COUNT && lastChunkBytes >= CHUNK_BYTES) {
-            writeChunks();
+    /** Any thread may call it, and compresses a chunk that it has filled. */
+    void addLines(List<byte[]> lines) {
+        List<byte[]> fullChunk;
+        synchronized (this) {
+            chunk.addAll(lines);
+            chunkBytes += lines.stream().mapToLong(line -> line.length).sum();
+            if (chunkBytes < CHUNK_BYTES) {
+                return;
+            }
+            fullChunk = takeChunk();
         }
-        if (chunks.isEmpty() || lastChunkBytes >= CHUNK_BYTES) {
-            chunks.add(new ArrayList<>());
-            lastChunkBytes = 0;
-        }
-        chunks.getLast().add(json);
-        lastChunkBytes += json.length;
+        writeChunk(fullChunk);
     }
 
-    /** Syncs the files. */
-    List<DataFile> finishFiles() throws IOException {
-        writeChunks();
-        List<DataFile> files = new ArrayList<>();
-        for (DataFileWriter writer : writers) {
-            writer.finishFile().ifPresent(files::add);
-        }
-        return files;
+    /** Makes the files durable. No call of {@link #addLines} may be running. */
+    List<DataFile> finishFiles() {
+        writeChunk(takeChunk());
+        return writers.stream()
+                .gather(Gatherers.mapConcurrent(MAX_FILE_COUNT, ChangeWriter::finishFile))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     @Override
@@ -59,16 +76,37 @@ final class ChangeWriter implements AutoCloseable {
         CloseHelper.closeAll(writers);
     }
 
-    private void writeChunks() {
-        Parallel.runTasks(chunks.size(), MAX_FILE_COUNT, index -> {
-            try {
-                for (byte[] line : chunks.get((int) index)) {
-                    writers.get((int) index).writeLine(line);
-                }
-            } catch (IOException exception) {
-                throw new UncheckedIOException("cannot write the archive's changes", exception);
+    private synchronized List<byte[]> takeChunk() {
+        List<byte[]> lines = chunk;
+        chunk = new ArrayList<>();
+        chunkBytes = 0;
+        return lines;
+    }
+
+    private void writeChunk(List<byte[]> lines) {
+        writerPermits.acquireUninterruptibly();
+        DataFileWriter writer = Objects.requireNonNull(idleWriters.pollFirst());
+        try {
+            for (byte[] line : lines) {
+                writer.writeLine(line);
             }
-        });
-        chunks.clear();
+        } catch (IOException exception) {
+            throw createError(exception);
+        } finally {
+            idleWriters.addFirst(writer);
+            writerPermits.release();
+        }
+    }
+
+    private static Optional<DataFile> finishFile(DataFileWriter writer) {
+        try {
+            return writer.finishFile();
+        } catch (IOException exception) {
+            throw createError(exception);
+        }
+    }
+
+    private static UncheckedIOException createError(IOException cause) {
+        return new UncheckedIOException("cannot write the archive's changes", cause);
     }
 }

@@ -16,7 +16,7 @@ record Coverage(List<Span> spans, Map<Period, String> damageByPeriod) {
     record Span(List<Period> periods, long startTimestamp, long startMillis, long endTimestamp, long endMillis) {
         String formatCutIdPrefix() {
             return periods.getFirst().readStreamArn() + " "
-                    + periods.getFirst().path().getFileName() + " ";
+                    + periods.getFirst().path().getName() + " ";
         }
     }
 
@@ -51,12 +51,8 @@ record Coverage(List<Span> spans, Map<Period, String> damageByPeriod) {
     boolean hasDamageAfterLastSpan() {
         return damageByPeriod.keySet().stream()
                 .anyMatch(period -> spans.isEmpty()
-                        || period.path()
-                                        .compareTo(spans.getLast()
-                                                .periods()
-                                                .getLast()
-                                                .path())
-                                > 0);
+                        || period.getNumber()
+                                > spans.getLast().periods().getLast().getNumber());
     }
 
     /** Merges the spans that have no gap between them. */

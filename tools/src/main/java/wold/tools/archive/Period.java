@@ -1,17 +1,15 @@
 package wold.tools.archive;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,9 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import wold.tools.backup.DataFile;
 import wold.tools.backup.JsonFiles;
@@ -30,6 +26,7 @@ import wold.tools.backup.TableSchema;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 import wold.tools.encryption.ManifestSignature;
+import wold.tools.location.Location;
 
 /**
  * A directory with one base backup, and the changes from just before that backup until just before the next. Its first checkpoint has no
@@ -42,12 +39,14 @@ import wold.tools.encryption.ManifestSignature;
  * @param signedStartTimestamp that of the header; null in a period without signatures
  */
 record Period(
-        Path path,
+        Location path,
         FileCipher cipher,
         String archiveId,
         @Nullable Long signedStartTimestamp) {
     /** Precedes the checksum of a {@link DeltaLine} and of a signed period's first line, so that release 0.4.0 neither misreads nor continues the index. */
     private static final String VERSION_5_PREFIX = "+";
+
+    private static final String BASE_NAME = "base";
 
     /**
      * The content of {@code period.json}.
@@ -64,13 +63,16 @@ record Period(
     /** {@code startTimestamp} is that of the first checkpoint. */
     record Signing(long startTimestamp, boolean continuesUnsignedPeriod) {}
 
-    /** The base has no write above {@code timestamp}, which the cluster passed before {@code wallMillis}. Release 0.4.0 wrote no {@code manifestMd5}. */
+    /** The base has no write above {@code timestamp}, which the cluster passed before {@code wallMillis}. Release 0.4.0 wrote no {@code manifestMd5}. {@code nameSuffix} is that of its directory, if any. */
     record BaseEnd(
             long timestamp,
             long wallMillis,
             Map<Integer, String> tableNames,
             int nextTableNumber,
-            @JsonSetter(nulls = Nulls.SET) @Nullable String manifestMd5) {
+            @JsonSetter(nulls = Nulls.SET) @Nullable String manifestMd5,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET) @Nullable
+            String nameSuffix) {
         /** Returns whether the base and the later changes have all items of the table. */
         boolean coversTable(int number) {
             return number >= nextTableNumber || tableNames.containsKey(number);
@@ -78,7 +80,7 @@ record Period(
     }
 
     /** Verifies nothing. The period counts as unsigned if its header is damaged, which {@link #readHeader} reports. */
-    static Period openPeriod(Path path, FileCipher cipher, String archiveId) {
+    static Period openPeriod(Location path, FileCipher cipher, String archiveId) {
         Signing signing;
         try {
             signing = JsonFiles.readValue(path.resolve("period.json"), Header.class)
@@ -99,7 +101,7 @@ record Period(
     }
 
     int getNumber() {
-        return Integer.parseInt(path.toFile().getName());
+        return Integer.parseInt(path.getName());
     }
 
     /** Returns the cipher for the period's new files. */
@@ -107,23 +109,35 @@ record Period(
         return isSigned() ? cipher : cipher.withoutSignatures();
     }
 
-    String computeManifestMd5() {
-        return DataFile.computeMd5(JsonFiles.readBytes(getBaseDirectory().resolve("backup.json")));
+    static String computeManifestMd5(Location baseDirectory) {
+        return DataFile.computeMd5(JsonFiles.readBytes(baseDirectory.resolve("backup.json")));
     }
 
     /** The base must be complete. */
     List<TableExport> readBaseExports() {
-        List<TableExport> exports = TableExport.readBase(getBaseDirectory(), cipher);
-        if (isSigned()
-                && !computeManifestMd5().equals(readBaseEnd().orElseThrow().manifestMd5())) {
-            throw new CommandException(
-                    getBaseDirectory() + " is another backup than base.json names: it fails authentication");
+        BaseEnd end = readBaseEnd().orElseThrow();
+        Location directory = getBaseDirectory(end);
+        List<TableExport> exports = TableExport.readBase(directory, cipher);
+        if (isSigned() && !computeManifestMd5(directory).equals(end.manifestMd5())) {
+            throw new CommandException(directory + " is another backup than base.json names: it fails authentication");
         }
         return exports;
     }
 
-    Path getBaseDirectory() {
-        return path.resolve("base");
+    Location getBaseDirectory(String nameSuffix) {
+        return path.resolve(BASE_NAME + nameSuffix);
+    }
+
+    Location getBaseDirectory(BaseEnd end) {
+        return getBaseDirectory(Objects.requireNonNullElse(end.nameSuffix(), ""));
+    }
+
+    /** Deletes the attempts of other archivers. The base must be complete, so that none of those can become it. */
+    void deleteOtherBases() {
+        String completeName = getBaseDirectory(readBaseEnd().orElseThrow()).getName();
+        path.listNames().stream()
+                .filter(name -> name.matches(BASE_NAME + "(-[0-9a-f]+)?") && !name.equals(completeName))
+                .forEach(name -> path.resolve(name).deleteTree());
     }
 
     Header readHeader() {
@@ -141,28 +155,28 @@ record Period(
 
     /** The index is written last, and deleted first. */
     boolean hasIndex() {
-        return Files.exists(getIndexFile());
+        return getIndexFile().exists();
     }
 
-    void createFiles(Header header, Checkpoint first) throws IOException {
-        deleteFiles();
-        ArchiveDirectory.createPrivateDirectory(path.resolve("data"));
+    void createFiles(Header header, Checkpoint first) {
+        path.resolve("data").createDirectories();
         writeFile("period.json", header);
-        JsonFiles.writeFile(getIndexFile(), encodeLine(first, 0, null));
-        JsonFiles.syncPath(path.resolve(".."));
+        getIndexFile().writeNewFile(encodeLine(first, 0, null));
+        path.resolve("..").sync();
     }
 
-    void deleteFiles() throws IOException {
-        if (Files.deleteIfExists(getIndexFile())) {
-            JsonFiles.syncPath(path);
+    void deleteFiles() {
+        if (hasIndex()) {
+            getIndexFile().deleteTree();
+            path.sync();
         }
-        IoUtil.delete(path.toFile(), false);
+        path.deleteTree();
     }
 
     /** Returns nothing until the base is complete. */
     Optional<BaseEnd> readBaseEnd() {
         return Optional.of(path.resolve("base.json"))
-                .filter(Files::exists)
+                .filter(Location::exists)
                 .map(_ -> readFile("base.json", BaseEnd.class));
     }
 
@@ -171,21 +185,21 @@ record Period(
     }
 
     /**
-     * The checkpoint's files must be synced, and {@code previous} must have its tables. Replaces a partial last line, which a crash leaves.
+     * The checkpoint's files must be synced, and {@code previous} must have its tables. Fails unless it is the last checkpoint.
      * From cluster version 5 on, the line has only the tables that have changed.
      */
     void appendCheckpoint(Checkpoint checkpoint, Checkpoint previous) throws IOException {
         if (!checkpoint.files().isEmpty()) {
-            JsonFiles.syncPath(path.resolve("data"));
+            path.resolve("data").sync();
         }
-        try (var file = new RandomAccessFile(getIndexFile().toFile(), "rwd")) {
-            long length = file.length();
-            for (file.seek(length - 1); file.read() != '\n'; file.seek(length - 1)) {
-                length--;
+        new IndexFiles(path).appendLine((lastLine, offset) -> {
+            if (!lastLine.contains("\"timestamp\":" + previous.timestamp() + ",\"wallMillis\":" + previous.wallMillis()
+                    + ",\"files\":")) {
+                throw new FileAlreadyExistsException(
+                        getIndexFile().toString(), null, "another archiver has appended to it");
             }
-            file.setLength(length);
-            file.write(encodeLine(checkpoint, length, previous));
-        }
+            return encodeLine(checkpoint, offset, previous);
+        });
     }
 
     /** Returns at least one checkpoint. They lack their tables, of which the index can have more versions than fit into memory. */
@@ -208,28 +222,21 @@ record Period(
 
     /** Passes at least one checkpoint, each with its tables and its index. Ignores a partial last line. */
     void visitCheckpoints(ObjIntConsumer<Checkpoint> visitor) throws IOException {
-        Checkpoint previous = null;
-        int lineCount = 0;
-        long offset = 0;
-        var line = new ByteArrayOutputStream();
-        byte[] buffer = new byte[64 << 10];
-        try (InputStream input = Files.newInputStream(getIndexFile())) {
-            for (int length; (length = input.read(buffer)) > 0; ) {
-                int start = 0;
-                for (int end = 0; end < length; end++) {
-                    if (buffer[end] == '\n') {
-                        line.write(buffer, start, end - start);
-                        previous = decodeLine(line.toString(StandardCharsets.UTF_8), offset, lineCount, previous);
-                        visitor.accept(previous, lineCount++);
-                        offset += line.size() + 1;
-                        line.reset();
-                        start = end + 1;
-                    }
-                }
-                line.write(buffer, start, length - start);
-            }
-        }
-        if (lineCount == 0) {
+        var position = new Object() {
+            @Nullable
+            Checkpoint previous;
+
+            int lineCount;
+            long offset;
+        };
+        new IndexFiles(path).visitLines(line -> {
+            Checkpoint checkpoint = decodeLine(
+                    new String(line, StandardCharsets.UTF_8), position.offset, position.lineCount, position.previous);
+            visitor.accept(checkpoint, position.lineCount++);
+            position.previous = checkpoint;
+            position.offset += line.length + 1;
+        });
+        if (position.lineCount == 0) {
             throw new CommandException(getIndexFile() + " is damaged: it has no complete line");
         }
     }
@@ -251,17 +258,17 @@ record Period(
         return List.of();
     }
 
-    private Path getIndexFile() {
-        return path.resolve("index");
+    private Location getIndexFile() {
+        return new IndexFiles(path).getFirstFile();
     }
 
     /** Adds the ids of the keys that have signed the index. Those of the other files are among them. */
     void addSigningKeyIds(Set<String> keyIds) throws IOException {
-        try (Stream<String> lines = Files.lines(getIndexFile(), StandardCharsets.ISO_8859_1)) {
-            lines.map(line -> ManifestSignature.readKeyId((line + "\n").getBytes(StandardCharsets.ISO_8859_1)))
-                    .filter(Objects::nonNull)
-                    .forEach(keyIds::add);
-        }
+        new IndexFiles(path).visitLines(line -> {
+            byte[] terminated = Arrays.copyOf(line, line.length + 1);
+            terminated[line.length] = '\n';
+            Optional.ofNullable(ManifestSignature.readKeyId(terminated)).ifPresent(keyIds::add);
+        });
     }
 
     private <T> T readFile(String name, Class<T> type) {
@@ -272,7 +279,7 @@ record Period(
     }
 
     private void writeFile(String name, Object value) {
-        JsonFiles.writeFile(path.resolve(name), encodeSigned(name, 0, value));
+        path.resolve(name).writeNewFile(encodeSigned(name, 0, value));
     }
 
     private byte[] encodeSigned(String name, long previousTimestamp, Object value) {

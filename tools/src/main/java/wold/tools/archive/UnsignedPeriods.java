@@ -2,13 +2,11 @@ package wold.tools.archive;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import wold.tools.backup.DataFile;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.Location;
 
 /**
  * Tells the periods of an encrypted archive that precede cluster version 5 from those whose signatures were removed. The data files of
@@ -57,14 +55,13 @@ final class UnsignedPeriods {
         return signing != null && signing.continuesUnsignedPeriod();
     }
 
-    private static boolean hasUnmarkedFile(Period period) throws IOException {
-        try (Stream<Path> paths = Files.walk(period.path())) {
-            return paths.filter(path -> path.toString().endsWith(".json.gz"))
-                    .anyMatch(file -> isUnmarked(file, period.cipher()));
-        }
+    private static boolean hasUnmarkedFile(Period period) {
+        return period.path().listFiles().stream()
+                .filter(path -> path.toString().endsWith(".json.gz"))
+                .anyMatch(file -> isUnmarked(file, period.cipher()));
     }
 
-    private static boolean isUnmarked(Path file, FileCipher cipher) {
+    private static boolean isUnmarked(Location file, FileCipher cipher) {
         try {
             return !DataFile.hasSignedManifestMark(file, cipher);
         } catch (CommandException | UncheckedIOException _) {

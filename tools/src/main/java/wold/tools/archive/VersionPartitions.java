@@ -23,6 +23,7 @@ import wold.tools.backup.DataFile;
 import wold.tools.backup.DataFileWriter;
 import wold.tools.bench.Parallel;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.FileLocation;
 
 /**
  * Finds the newest version of each item of one table in bounded memory. It distributes the versions among files by the hash of their keys,
@@ -127,7 +128,8 @@ final class VersionPartitions implements AutoCloseable {
                 return parts.writeItems();
             }
         }
-        try (var writer = new DataFileWriter(exportDirectory, "data/" + namePrefix + index + ".json.gz", cipher)) {
+        try (var writer = new DataFileWriter(
+                new FileLocation(exportDirectory), "data/" + namePrefix + index + ".json.gz", cipher)) {
             for (ItemVersion version : newestByKey.values()) {
                 if (version.item().length > 0) {
                     writer.writeItem(ByteBuffer.wrap(version.item()));
@@ -141,7 +143,7 @@ final class VersionPartitions implements AutoCloseable {
     private boolean visitVersions(int index, Predicate<ItemVersion> visitor) throws IOException {
         long remainingCount = partitions.get(index).versionCount;
         if (remainingCount > 0) {
-            try (var input = new DataInputStream(cipher.openInput(getPath(index)))) {
+            try (var input = new DataInputStream(cipher.openInput(new FileLocation(getPath(index))))) {
                 while (remainingCount > 0 && visitor.test(ItemVersion.readFrom(input))) {
                     remainingCount--;
                 }

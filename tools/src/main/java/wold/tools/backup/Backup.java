@@ -1,8 +1,6 @@
 package wold.tools.backup;
 
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -15,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import wold.node.monitoring.ClusterReport;
@@ -23,10 +22,11 @@ import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 import wold.tools.encryption.ManifestSignature;
+import wold.tools.location.Location;
 
 /** One worker's run of {@code wold backup}. The worker that finds every part in the directory completes the backup. */
 public final class Backup {
-    private final BackupCommand options;
+    private final BackupOptions options;
     private final FileCipher cipher;
     private final AdminClient adminClient;
     private final ClusterClient cluster;
@@ -35,9 +35,16 @@ public final class Backup {
     private final String name;
     private final String snapshotToken;
     private final Map<Integer, String> tableNameByNumber = new TreeMap<>();
+    private BiConsumer<Instant, List<TableSchema>> snapshotListener = (_, _) -> {};
+    private long itemCount;
+    private long byteCount;
 
     public Backup(
-            BackupCommand options, Path outputDirectory, FileCipher cipher, AdminClient adminClient, PrintWriter log) {
+            BackupOptions options,
+            Location outputDirectory,
+            FileCipher cipher,
+            AdminClient adminClient,
+            PrintWriter log) {
         this.options = options;
         this.cipher = cipher;
         this.adminClient = adminClient;
@@ -51,11 +58,13 @@ public final class Backup {
 
     /** Returns the summary line. */
     public String runBackup() {
-        if (options.workerCount == 1 ? directory.hasFiles() : Files.exists(directory.getManifestFile())) {
+        if (options.workerCount == 1
+                ? directory.hasFiles()
+                : directory.getManifestFile().exists()) {
             throw new CommandException("output directory " + directory.path() + " is not empty; choose a new one");
         }
-        Path partFile = directory.getPartFile(options.workerIndex, options.workerCount);
-        if (!Files.exists(partFile)) {
+        Location partFile = directory.getPartFile(options.workerIndex, options.workerCount);
+        if (!partFile.exists()) {
             return "Wrote " + writePart(partFile) + ". " + completeBackup();
         }
         String partName =
@@ -66,13 +75,27 @@ public final class Backup {
         return completeBackup();
     }
 
+    /** {@code listener} gets the snapshot's time and tables before any is read, and can end the backup with an exception. */
+    public void setSnapshotListener(BiConsumer<Instant, List<TableSchema>> listener) {
+        snapshotListener = listener;
+    }
+
+    public long getItemCount() {
+        return itemCount;
+    }
+
+    /** Returns the size of the JSON that {@link #runBackup} has read. */
+    public long getByteCount() {
+        return byteCount;
+    }
+
     /** Returns the tables that {@link #runBackup} has read. */
     public Map<Integer, String> getTableNameByNumber() {
         return tableNameByNumber;
     }
 
     /** Returns the description of the item count and rate. */
-    private String writePart(Path partFile) {
+    private String writePart(Location partFile) {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         List<String> tableNames = options.tableNames.stream()
                 .map(this::resolveTableName)
@@ -80,7 +103,8 @@ public final class Backup {
                 .distinct()
                 .toList();
         ClusterReport placement = cluster.describeCluster();
-        var throttle = new Throttle(Objects.requireNonNullElse(options.maxMibPerSecond, computeDefaultRate(placement)));
+        var throttle = new Throttle(Objects.requireNonNullElse(
+                options.maxMibPerSecond, computeDefaultRate(placement) / options.workerCount));
         boolean precedesSnapshot = options.workerCount == 1 || !SnapshotLease.hasCut(cluster, snapshotToken);
         directory.createDirectories(List.of());
         var shutdownHook = new ShutdownHook(this::abortSnapshot);
@@ -94,8 +118,10 @@ public final class Backup {
                 tables.put(number, new BackupManifest.Table(schema, Collections.synchronizedList(new ArrayList<>())));
                 tableNameByNumber.put(number, schema.name());
             }
-            directory.createDirectories(
-                    tables.values().stream().map(BackupManifest.Table::schema).toList());
+            List<TableSchema> schemas =
+                    tables.values().stream().map(BackupManifest.Table::schema).toList();
+            snapshotListener.accept(snapshotTime, schemas);
+            directory.createDirectories(schemas);
             log.printf("Created snapshot %s of %d tables.%n", name, tables.size())
                     .flush();
             var exporter = new ShardExporter(cluster, placement, lease, directory.path(), cipher, throttle, progress);
@@ -127,6 +153,8 @@ public final class Backup {
                             BackupPart.addWorkerPrefix(options.workerIndex, lease.getCutDigest()),
                             cipher.getKeyId()),
                     cipher);
+            itemCount = progress.getItemCount();
+            byteCount = progress.getByteCount();
             return progress.describeRate();
         } catch (RuntimeException exception) {
             abortSnapshot();
@@ -142,12 +170,13 @@ public final class Backup {
                 .toArray();
     }
 
-    private double computeDefaultRate(ClusterReport placement) {
+    /** Returns the limit on all workers together, in MiB/s. */
+    public static double computeDefaultRate(ClusterReport placement) {
         long nodeCount = placement.followerIds().stream()
                 .flatMap(List::stream)
                 .distinct()
                 .count();
-        return (double) BackupCommand.DEFAULT_MIB_PER_SECOND_PER_NODE * nodeCount / options.workerCount;
+        return (double) BackupOptions.DEFAULT_MIB_PER_SECOND_PER_NODE * nodeCount;
     }
 
     /** The cluster checks the account and the region of an ARN. */
@@ -182,15 +211,15 @@ public final class Backup {
     }
 
     private String completeBackup() {
-        List<Path> partFiles = IntStream.range(0, options.workerCount)
+        List<Location> partFiles = IntStream.range(0, options.workerCount)
                 .mapToObj(index -> directory.getPartFile(index, options.workerCount))
                 .toList();
-        long missingCount = partFiles.stream().filter(Files::notExists).count();
+        long missingCount = partFiles.stream().filter(file -> !file.exists()).count();
         if (missingCount > 0) {
             return "The backup is incomplete until %s has %d more of its %d parts."
                     .formatted(directory.path(), missingCount, options.workerCount);
         }
-        Map<Path, byte[]> contentByFile = new LinkedHashMap<>();
+        Map<Location, byte[]> contentByFile = new LinkedHashMap<>();
         partFiles.forEach(file -> contentByFile.put(file, JsonFiles.readBytes(file)));
         BackupManifest manifest = BackupPart.mergeParts(contentByFile.entrySet().stream()
                 .map(entry -> JsonFiles.parseValue(entry.getKey(), entry.getValue(), BackupPart.class))

@@ -1,43 +1,37 @@
 package wold.tools.backup;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import tools.jackson.databind.node.ObjectNode;
-import wold.storage.file.Directories;
 import wold.tools.bench.Parallel;
 import wold.tools.encryption.FileCipher;
 import wold.tools.encryption.ManifestSignature;
+import wold.tools.location.Location;
 
 /** The layout of a backup: one DynamoDB export for each table, each worker's manifest, and {@code backup.json}. */
-record BackupDirectory(Path path) {
+record BackupDirectory(Location path) {
     static final String SUMMARY_NAME = "manifest-summary.json";
     static final String FILE_LIST_NAME = "manifest-files.json";
 
     /** No AWS account has this id. */
     private static final String ARN_ACCOUNT = ":000000000000:";
 
-    Path getManifestFile() {
+    Location getManifestFile() {
         return path.resolve("backup.json");
     }
 
     /** It is created first, so it marks a backup that has started. */
-    Path getPartDirectory() {
+    Location getPartDirectory() {
         return path.resolve("backup-parts");
     }
 
-    Path getPartFile(int workerIndex, int workerCount) {
+    Location getPartFile(int workerIndex, int workerCount) {
         return getPartDirectory().resolve(workerIndex + "-of-" + workerCount + ".json");
     }
 
-    Path getExportDirectory(String tableName) {
+    Location getExportDirectory(String tableName) {
         return path.resolve(getExportKey(tableName));
     }
 
@@ -46,25 +40,17 @@ record BackupDirectory(Path path) {
     }
 
     boolean hasFiles() {
-        String[] names = path.toFile().list();
-        return names != null && names.length > 0;
+        return !path.listNames().isEmpty();
     }
 
     /** Only its owner can read a directory that this creates. */
     void createDirectories(List<TableSchema> tables) {
-        var permissions = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
-        try {
-            Directories.createDirectories(getPartDirectory(), permissions);
-            for (TableSchema table : tables) {
-                Directories.createDirectories(getExportDirectory(table.name()).resolve("data"), permissions);
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot create output directory " + path, exception);
-        }
+        getPartDirectory().createDirectories();
+        tables.forEach(table -> getExportDirectory(table.name()).resolve("data").createDirectories());
     }
 
     /** The part's data files must be synced. */
-    void writePart(Path partFile, BackupPart part, FileCipher cipher) {
+    void writePart(Location partFile, BackupPart part, FileCipher cipher) {
         syncDirectories(part.manifest());
         writeManifest(partFile, part, cipher);
     }
@@ -74,11 +60,11 @@ record BackupDirectory(Path path) {
         // A copy can lack the directories of an empty table.
         createDirectories(manifest.listSchemas());
         for (BackupManifest.Table table : manifest.tables()) {
-            Path exportDirectory = getExportDirectory(table.schema().name());
+            Location exportDirectory = getExportDirectory(table.schema().name());
             Parallel.runTasks(table.files().size(), concurrency, index -> {
                 DataFile file = table.files().get((int) index);
                 file.verifyChecksum(exportDirectory);
-                JsonFiles.syncPath(file.resolvePath(exportDirectory));
+                file.resolvePath(exportDirectory).sync();
             });
         }
         syncDirectories(manifest);
@@ -87,7 +73,7 @@ record BackupDirectory(Path path) {
     private void syncDirectories(BackupManifest manifest) {
         for (TableSchema table : manifest.listSchemas()) {
             for (String directory : List.of("data", ".", "..")) {
-                JsonFiles.syncPath(getExportDirectory(table.name()).resolve(directory));
+                getExportDirectory(table.name()).resolve(directory).sync();
             }
         }
     }
@@ -95,46 +81,30 @@ record BackupDirectory(Path path) {
     /** No table has a manifest before every part is complete, so other tools cannot read an incomplete backup either. */
     void writeManifests(BackupManifest manifest, String region, FileCipher cipher) {
         for (BackupManifest.Table table : manifest.tables()) {
-            String name = table.schema().name();
-            String tableArn = "arn:aws:dynamodb:" + region + ARN_ACCOUNT + "table/" + name;
+            TableSchema schema = table.schema();
+            String tableArn = "arn:aws:dynamodb:" + region + ARN_ACCOUNT + "table/" + schema.name();
             byte[] fileList = JsonFiles.encodeLines(table.files());
-            ObjectNode summary = JsonFiles.MAPPER
-                    .createObjectNode()
-                    .put("version", "2020-06-30")
-                    .put("exportArn", tableArn + "/export/" + manifest.name())
-                    .put("startTime", manifest.startTime().toString())
-                    .put("endTime", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
-                    .put("tableArn", tableArn)
-                    .put(
-                            "tableId",
+            ObjectNode summary = new ExportSummary(
+                            tableArn,
                             UUID.nameUUIDFromBytes(
-                                            (name + table.schema().creationTime()).getBytes(StandardCharsets.UTF_8))
-                                    .toString())
-                    .put("exportTime", manifest.snapshotTime().toString())
-                    .putNull("s3Bucket")
-                    .putNull("s3Prefix")
-                    .putNull("s3SseAlgorithm")
-                    .putNull("s3SseKmsKeyId")
-                    .put("manifestFilesS3Key", getExportKey(name) + "/" + FILE_LIST_NAME)
-                    .put("billedSizeBytes", 0)
-                    .put(
-                            "itemCount",
-                            table.files().stream()
-                                    .mapToLong(DataFile::itemCount)
-                                    .sum())
-                    .put("outputFormat", "DYNAMODB_JSON")
-                    .put("woldTableId", table.schema().tableId())
+                                            (schema.name() + schema.creationTime()).getBytes(StandardCharsets.UTF_8))
+                                    .toString(),
+                            manifest.name(),
+                            manifest.startTime(),
+                            manifest.snapshotTime())
+                    .createJson(getExportKey(schema.name()), table.files())
+                    .put("woldTableId", schema.tableId())
                     .put("woldFileListMd5", DataFile.computeMd5(fileList))
                     .put("woldEpoch", manifest.epoch())
                     .put("woldSnapshotToken", manifest.snapshotToken());
-            JsonFiles.writeFile(getExportDirectory(name).resolve(FILE_LIST_NAME), fileList);
-            writeManifest(getExportDirectory(name).resolve(SUMMARY_NAME), summary, cipher);
+            getExportDirectory(schema.name()).resolve(FILE_LIST_NAME).writeFile(fileList);
+            writeManifest(getExportDirectory(schema.name()).resolve(SUMMARY_NAME), summary, cipher);
         }
         writeManifest(getManifestFile(), manifest, cipher);
     }
 
-    private static void writeManifest(Path file, Object manifest, FileCipher cipher) {
-        JsonFiles.writeFile(file, ManifestSignature.addSignature(JsonFiles.encodeLines(List.of(manifest)), cipher));
+    private static void writeManifest(Location file, Object manifest, FileCipher cipher) {
+        file.writeFile(ManifestSignature.addSignature(JsonFiles.encodeLines(List.of(manifest)), cipher));
     }
 
     private static String getExportKey(String tableName) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -26,10 +25,6 @@ public final class ClusterClient {
     private static final int MAX_BACKOFF_MILLIS = 1_000;
     private static final int MAX_CONCURRENT_REQUESTS = 256;
 
-    /** How a node of release 0.4.0 refuses the members that it lacks, during a rolling upgrade. */
-    private static final Pattern UNKNOWN_MEMBER_ERROR = Pattern.compile(
-            "(Unrecognized property \"|The parameter )(IncludeTables|KnownEventCount|TableNumber|ExpectedTimestamp)\\b");
-
     private final AdminClient client;
     private final Map<ClusterFile.Node, Long> failureNanosByNode = new ConcurrentHashMap<>();
 
@@ -46,7 +41,7 @@ public final class ClusterClient {
     }
 
     /** Fails without retries if the cluster is unreachable or the key has no admin rights. */
-    ClusterReport describeCluster() {
+    public ClusterReport describeCluster() {
         return OperatorApi.MAPPER.treeToValue(client.callCluster("DescribeCluster", Map.of()), ClusterReport.class);
     }
 
@@ -106,11 +101,7 @@ public final class ClusterClient {
             String failure;
             try {
                 Response response = client.sendRequest(node, operation, body, AdminClient.OPERATION_TIMEOUT);
-                if (isFromEarlierRelease(response)) {
-                    failureNanosByNode.put(node, System.nanoTime());
-                    failure =
-                            "the node runs an earlier release; restart the nodes with this release, or use the command of theirs";
-                } else if (response.isRetryable()) {
+                if (response.isRetryable()) {
                     failure = response.describeError();
                 } else {
                     return response;
@@ -126,11 +117,6 @@ public final class ClusterClient {
             Throttle.sleepFor(Duration.ofMillis(
                     ThreadLocalRandom.current().nextInt(Math.min(50 * attemptCount, MAX_BACKOFF_MILLIS))));
         }
-    }
-
-    private static boolean isFromEarlierRelease(Response response) {
-        return !response.isSuccess()
-                && UNKNOWN_MEMBER_ERROR.matcher(response.describeError()).find();
     }
 
     private ClusterFile.Node selectNode(List<ClusterFile.Node> preferredNodes) {

@@ -3,9 +3,7 @@ package wold.tools.backup;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -18,6 +16,7 @@ import java.util.zip.GZIPInputStream;
 import tools.jackson.databind.JsonNode;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.Location;
 
 /**
  * One line of an export's {@code manifest-files.json}.
@@ -50,12 +49,12 @@ public record DataFile(long itemCount, String md5Checksum, String etag, String d
     }
 
     /** Ignores the key's prefix, which names the export's location in a bucket and not the copy's. */
-    Path resolvePath(Path exportDirectory) {
+    Location resolvePath(Location exportDirectory) {
         return exportDirectory.resolve("data").resolve(dataFileS3Key.substring(dataFileS3Key.lastIndexOf('/') + 1));
     }
 
     /** Returns nothing for a plaintext file. */
-    Optional<String> readKeyId(Path exportDirectory) {
+    Optional<String> readKeyId(Location exportDirectory) {
         try {
             return Optional.ofNullable(FileCipher.readKeyId(resolvePath(exportDirectory)));
         } catch (IOException exception) {
@@ -64,7 +63,7 @@ public record DataFile(long itemCount, String md5Checksum, String etag, String d
     }
 
     /** Checks the key, and authenticates an encrypted file. */
-    void verifyEncryption(Path exportDirectory, FileCipher cipher) {
+    void verifyEncryption(Location exportDirectory, FileCipher cipher) {
         try (var input = cipher.openInput(resolvePath(exportDirectory))) {
             if (!cipher.keys().isEmpty()) {
                 input.transferTo(OutputStream.nullOutputStream());
@@ -74,12 +73,12 @@ public record DataFile(long itemCount, String md5Checksum, String etag, String d
         }
     }
 
-    public boolean hasSignedManifest(Path exportDirectory, FileCipher cipher) {
+    public boolean hasSignedManifest(Location exportDirectory, FileCipher cipher) {
         return readKeyId(exportDirectory).isPresent() && hasSignedManifestMark(resolvePath(exportDirectory), cipher);
     }
 
     /** Throws unless {@code cipher} authenticates the start of the data file {@code path}. */
-    public static boolean hasSignedManifestMark(Path path, FileCipher cipher) {
+    public static boolean hasSignedManifestMark(Location path, FileCipher cipher) {
         try (var input = new GZIPInputStream(cipher.openInput(path))) {
             return input.read() == DataFileWriter.SIGNED_MANIFEST_MARK;
         } catch (IOException exception) {
@@ -88,7 +87,7 @@ public record DataFile(long itemCount, String md5Checksum, String etag, String d
     }
 
     /** Verifies the file, and passes each of its JSON lines to {@code consumer}. */
-    public void readLines(Path exportDirectory, FileCipher cipher, Consumer<JsonNode> consumer) {
+    public void readLines(Location exportDirectory, FileCipher cipher, Consumer<JsonNode> consumer) {
         verifyChecksum(exportDirectory);
         try (var input = new GZIPInputStream(cipher.openInput(resolvePath(exportDirectory)), 16 << 10);
                 var lines = JsonFiles.ITEM_MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(input)) {
@@ -98,11 +97,11 @@ public record DataFile(long itemCount, String md5Checksum, String etag, String d
         }
     }
 
-    void verifyChecksum(Path exportDirectory) {
-        Path path = resolvePath(exportDirectory);
+    void verifyChecksum(Location exportDirectory) {
+        Location path = resolvePath(exportDirectory);
         MessageDigest md5 = createMd5();
         byte[] header;
-        try (var input = new DigestInputStream(Files.newInputStream(path), md5)) {
+        try (var input = new DigestInputStream(path.openInput(), md5)) {
             header = input.readNBytes(GZIP_HEADER.length);
             input.transferTo(OutputStream.nullOutputStream());
         } catch (NoSuchFileException _) {

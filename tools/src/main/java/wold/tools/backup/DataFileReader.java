@@ -1,22 +1,20 @@
 package wold.tools.backup;
 
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamContext;
 import wold.tools.cluster.CommandException;
-import wold.tools.encryption.FileCipher;
+import wold.tools.location.Location;
 
 /** Reads the items of one data file, in batches that fit in a transaction. */
 final class DataFileReader implements AutoCloseable {
@@ -35,15 +33,15 @@ final class DataFileReader implements AutoCloseable {
     /** {@code items} are JSON objects, which have {@code byteCount} bytes in UTF-8. */
     record Batch(long firstItemIndex, List<String> items, int byteCount) {}
 
-    private final Path path;
+    private final Location path;
     private final JsonParser parser;
     private long itemCount;
 
-    DataFileReader(Path path, FileCipher cipher) throws IOException {
+    /** {@code input} has the JSON of {@code path}, and is closed with this reader. */
+    DataFileReader(Location path, InputStream input) {
         this.path = path;
         // Unlike a charset, a decoder reports malformed input.
-        parser = JsonFiles.ITEM_MAPPER.createParser(new InputStreamReader(
-                new GZIPInputStream(cipher.openInput(path), 16 << 10), StandardCharsets.UTF_8.newDecoder()));
+        parser = JsonFiles.ITEM_MAPPER.createParser(new InputStreamReader(input, StandardCharsets.UTF_8.newDecoder()));
     }
 
     /** Returns the next items, or none at the end of the file. Every run must split a file into the same batches. */

@@ -4,20 +4,15 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Optional;
-import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.Location;
 
 /** Writes one gzipped file with a line {@code {"Item":...}} for each item. The first item creates the file. */
 public final class DataFileWriter implements AutoCloseable {
@@ -30,14 +25,14 @@ public final class DataFileWriter implements AutoCloseable {
 
     private final MessageDigest md5 = DataFile.createMd5();
     private final String key;
-    private final Path path;
+    private final Location path;
     private final FileCipher cipher;
     private @Nullable OpenFile file;
     private long itemCount;
 
-    private record OpenFile(FileChannel channel, OutputStream output) {}
+    private record OpenFile(Location.NewFile target, OutputStream output) {}
 
-    public DataFileWriter(Path backupDirectory, String key, FileCipher cipher) {
+    public DataFileWriter(Location backupDirectory, String key, FileCipher cipher) {
         this.cipher = cipher;
         this.key = key;
         path = backupDirectory.resolve(key);
@@ -68,36 +63,32 @@ public final class DataFileWriter implements AutoCloseable {
         return file.output();
     }
 
-    /** Syncs the file, if there is one, and returns its line of the manifest. */
+    /** Commits the file, if there is one, and returns its line of the manifest. */
     public Optional<DataFile> finishFile() throws IOException {
         if (file == null) {
             return Optional.empty();
         }
         file.output().close();
-        file.channel().force(true);
+        file.target().commitFile();
         return Optional.of(DataFile.createFrom(itemCount, md5.digest(), key));
     }
 
     private OpenFile createFile() throws IOException {
-        FileChannel channel = FileChannel.open(
-                path,
-                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Location.NewFile target = path.createFile();
         var gzip =
                 new GZIPOutputStream(
-                        cipher.createOutput(new DigestOutputStream(Channels.newOutputStream(channel), md5)),
-                        BUFFER_BYTES) {
+                        cipher.createOutput(new DigestOutputStream(target.getOutput(), md5)), BUFFER_BYTES) {
                     {
                         def.setLevel(Deflater.BEST_SPEED);
                     }
                 };
-        return new OpenFile(channel, new BufferedOutputStream(gzip, BUFFER_BYTES));
+        return new OpenFile(target, new BufferedOutputStream(gzip, BUFFER_BYTES));
     }
 
     @Override
     public void close() throws IOException {
         if (file != null) {
-            try (var _ = file.channel()) {
+            try (var _ = file.target()) {
                 file.output().close();
             }
         }

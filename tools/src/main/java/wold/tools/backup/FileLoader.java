@@ -2,7 +2,6 @@ package wold.tools.backup;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.Location;
 
 /** Loads data files into tables. It bounds the count and the size of the transactions of all files together. */
 final class FileLoader {
@@ -38,10 +38,10 @@ final class FileLoader {
     }
 
     void loadFile(TableExport export, DataFile file, ItemInserter inserter) {
-        Path path = file.resolvePath(export.directory());
+        Location path = export.locateFile(file);
         var failure = new AtomicReference<@Nullable Throwable>();
         var itemCount = new LongAdder();
-        try (var reader = new DataFileReader(path, cipher);
+        try (var reader = export.layout().createReader(path, cipher.openInput(path));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Consumer<DataFileReader.Batch> insertBatch = batch -> {
                 try {

@@ -3,13 +3,9 @@ package wold.tools.backup;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -20,8 +16,9 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.exc.InvalidNullException;
 import tools.jackson.databind.json.JsonMapper;
 import wold.tools.cluster.CommandException;
+import wold.tools.location.Location;
 
-/** Reads and durably writes the manifests of a backup. */
+/** Reads and encodes the manifests of a backup. */
 public final class JsonFiles {
     public static final JsonMapper MAPPER = JsonMapper.builder()
             .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
@@ -38,20 +35,20 @@ public final class JsonFiles {
 
     private JsonFiles() {}
 
-    public static <T> T readValue(Path file, Class<T> type) {
+    public static <T> T readValue(Location file, Class<T> type) {
         return parseValue(file, readBytes(file), type);
     }
 
-    public static byte[] readBytes(Path file) {
-        try {
-            return Files.readAllBytes(file);
+    public static byte[] readBytes(Location file) {
+        try (InputStream input = file.openInput()) {
+            return input.readAllBytes();
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read " + file, exception);
         }
     }
 
     /** {@code content} is that of {@code file}. */
-    public static <T> T parseValue(Path file, byte[] content, Class<T> type) {
+    public static <T> T parseValue(Location file, byte[] content, Class<T> type) {
         List<T> values = parseLines(file, content, type);
         if (values.size() != 1) {
             throw new CommandException("cannot read " + file + ": expected one JSON object, got " + values.size());
@@ -59,7 +56,7 @@ public final class JsonFiles {
         return values.getFirst();
     }
 
-    static <T> List<T> parseLines(Path file, byte[] content, Class<T> type) {
+    static <T> List<T> parseLines(Location file, byte[] content, Class<T> type) {
         try (var values = MAPPER.readerFor(type).<T>readValues(content)) {
             return values.readAll().stream().filter(Objects::nonNull).toList();
         } catch (InvalidNullException exception) {
@@ -77,27 +74,5 @@ public final class JsonFiles {
                 .map(value -> MAPPER.writeValueAsString(value) + "\n")
                 .collect(Collectors.joining())
                 .getBytes(StandardCharsets.UTF_8);
-    }
-
-    /** Replaces {@code file} atomically, and syncs it and its directory. */
-    public static void writeFile(Path file, byte[] content) {
-        try {
-            // A temporary file is created with mode 600.
-            Path temporaryFile = Files.createTempFile(file.resolveSibling("."), ".", ".tmp");
-            Files.write(temporaryFile, content, StandardOpenOption.SYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot write " + file, exception);
-        }
-        syncPath(file.resolveSibling("."));
-    }
-
-    /** Syncs a file or a directory. */
-    public static void syncPath(Path path) {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot sync " + path, exception);
-        }
     }
 }

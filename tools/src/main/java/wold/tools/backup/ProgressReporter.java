@@ -13,6 +13,7 @@ final class ProgressReporter implements AutoCloseable {
 
     private final long startNanos = System.nanoTime();
     private final LongAdder itemCount = new LongAdder();
+    private final LongAdder byteCount = new LongAdder();
     private final LongAdder finishedUnitCount = new LongAdder();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
@@ -27,6 +28,18 @@ final class ProgressReporter implements AutoCloseable {
 
     void addItems(long count) {
         itemCount.add(count);
+    }
+
+    void addBytes(long count) {
+        byteCount.add(count);
+    }
+
+    long getItemCount() {
+        return itemCount.sum();
+    }
+
+    long getByteCount() {
+        return byteCount.sum();
     }
 
     void finishUnit() {

@@ -17,13 +17,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import wold.item.TableDefinition;
 import wold.time.RetentionPolicy;
+import wold.time.TimestampClock;
 import wold.tools.backup.RestoreCompletion.CompletedRestore;
 import wold.tools.bench.Parallel;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.CommandException;
+import wold.tools.encryption.FileCipher;
 
-/** One run of {@code wold restore}. It changes nothing before the names and all checksums have passed their checks. */
-final class Restore {
+/** One run of a restore or an import. It changes nothing before the names and all checksums have passed their checks. */
+public final class Restore {
     private record Target(TableExport export, String name, RestoreState state) {}
 
     private record FileTask(Target target, int fileIndex) {
@@ -32,7 +34,8 @@ final class Restore {
         }
     }
 
-    private final RestoreCommand options;
+    private final RestoreOptions options;
+    private final FileCipher cipher;
     private final ClusterClient cluster;
     private final PrintWriter output;
     private final PrintWriter log;
@@ -43,7 +46,9 @@ final class Restore {
     private InitialTables ownTables;
 
     /** It must precede the reading of the input, during which another run can complete the restore. */
-    Restore(RestoreCommand options, ClusterClient cluster, PrintWriter output, PrintWriter log) {
+    public Restore(
+            RestoreOptions options, FileCipher cipher, ClusterClient cluster, PrintWriter output, PrintWriter log) {
+        this.cipher = cipher;
         this.options = options;
         this.cluster = cluster;
         this.output = output;
@@ -87,8 +92,23 @@ final class Restore {
                 .getBytes(StandardCharsets.UTF_8));
     }
 
-    void runRestore(List<TableExport> exports) {
-        long startNanos = System.nanoTime();
+    /** Returns the least time that has passed between two commit timestamps of one history. A recovery restarts it. */
+    public static Duration computeAge(long timestamp, long nowTimestamp) {
+        long leadMillis = TimestampClock.MAX_LEAD_MICROS / 1_000;
+        return Duration.ofMillis(Math.max(0, TimestampClock.getElapsedMillis(timestamp, nowTimestamp) - leadMillis));
+    }
+
+    /** Deletes the state and the staging table of a restore that will not be resumed. */
+    public static void discardState(ClusterClient cluster, String targetName) {
+        if (TableSchema.fetchSchema(cluster, RestoreTables.getStateName(targetName)).stream()
+                .allMatch(RestoreTables::isInternal)) {
+            RestoreCompletion.deleteStates(cluster, InitialTables.fetchTables(cluster), List.of(targetName));
+        }
+    }
+
+    /** The last write of {@code exports} is known to be at least {@code minAge} old, by no wall clock. */
+    public void runRestore(List<TableExport> exports, Duration minAge) {
+        long startNanos = System.nanoTime() - minAge.toNanos();
         var throttle = new Throttle(options.maxMibPerSecond);
         Map<String, TableExport> exportByName = new TreeMap<>();
         exports.forEach(export -> exportByName.put(export.schema().name(), export));
@@ -143,7 +163,10 @@ final class Restore {
                         .mapToObj(index -> new FileTask(target, index)))
                 .toList();
         log.printf("Verifying the checksums of %d files.%n", tasks.size()).flush();
-        verifyFiles(tasks);
+        // The scan of an import has just read its files.
+        verifyFiles(tasks.stream()
+                .filter(task -> task.target().export().layout() == TableExport.Layout.EXPORT)
+                .toList());
         targets.forEach(target -> target.state().createTables(options.omitsEncryptionSetting));
         ownTables = InitialTables.fetchTables(cluster);
         // While a staging table exists, its state table is not replaced.
@@ -184,19 +207,8 @@ final class Restore {
         long generation = verifyItemCounts(targets, throttle);
         targets.forEach(target -> target.state().requireInheritedDefinition());
         targets.forEach(this::reportOmittedIndexes);
-        targets.forEach(this::reportOmittedIdempotency);
         publishTables(targets, generation);
         finishRestore(targets, generation, "Loaded " + rate + ". ");
-    }
-
-    private void reportOmittedIdempotency(Target target) {
-        if (target.export().schema().requiresIdempotency()
-                && !target.state().getStagingTable().requiresIdempotency()) {
-            log.printf(
-                            "The restored table %s lacks IdempotencyRequired, which needs cluster version 5. After `wold cluster finalize`, enable it with `wold table require-idempotency`.%n",
-                            target.name())
-                    .flush();
-        }
     }
 
     private void reportOmittedIndexes(Target target) {
@@ -233,7 +245,7 @@ final class Restore {
         }
         runInParallel(
                 tasks,
-                task -> task.getFile().verifyEncryption(task.target().export().directory(), options.cipher));
+                task -> task.getFile().verifyEncryption(task.target().export().directory(), cipher));
     }
 
     /** Returns the cluster's generation during the count. */
@@ -401,7 +413,7 @@ final class Restore {
 
     private String loadFiles(List<FileTask> tasks, Throttle throttle) {
         try (var progress = new ProgressReporter(log, "files", tasks.size())) {
-            var loader = new FileLoader(options.concurrency, options.cipher, throttle, progress);
+            var loader = new FileLoader(options.concurrency, cipher, throttle, progress);
             runInParallel(tasks, task -> {
                 RestoreState state = task.target().state();
                 // Sending a smaller file again costs no more than recording it.

@@ -5,9 +5,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -32,6 +32,8 @@ import wold.tools.cluster.ClusterFileOption;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 import wold.tools.encryption.FileKeyOptions;
+import wold.tools.location.Location;
+import wold.tools.location.Locations;
 
 @Command(
         name = "restore",
@@ -46,17 +48,18 @@ public final class RestoreCommand implements Runnable {
     @Mixin
     private FileKeyOptions keyOptions = new FileKeyOptions();
 
-    FileCipher cipher = FileCipher.PLAINTEXT;
+    @Mixin
+    private RestoreOptions options = new RestoreOptions();
+
+    @Mixin
+    private Locations locations = new Locations();
 
     @Option(
             names = "--input",
             required = true,
             paramLabel = "DIR",
-            description = "The backup, the archive or the export.")
-    Path inputDirectory = Path.of("");
-
-    @Option(names = "--table", paramLabel = "NAME[:NEW_NAME]", description = "A table to restore. Default: all tables.")
-    List<String> tableMappings = new ArrayList<>();
+            description = "The backup, the archive or the export: a directory or s3://BUCKET/PREFIX.")
+    String input = "";
 
     @Option(names = "--partition-key", paramLabel = "NAME:S|N|B", description = "For a DynamoDB export.")
     @Nullable
@@ -65,21 +68,6 @@ public final class RestoreCommand implements Runnable {
     @Option(names = "--sort-key", paramLabel = "NAME:S|N|B", description = "For a DynamoDB export.")
     @Nullable
     String sortKey;
-
-    @Option(
-            names = "--max-mib-per-second",
-            paramLabel = "RATE",
-            description = "The limit on uncompressed JSON. Default: none.")
-    double maxMibPerSecond = Double.POSITIVE_INFINITY;
-
-    @Option(names = "--concurrency", paramLabel = "COUNT", description = "Transactions in flight. Default: 128.")
-    int concurrency = 128;
-
-    @Option(
-            names = "--skip-token-wait",
-            description =
-                    "Do not wait until the backup's tokens are too old to be resent. Safe if the backup is over 22 minutes old, in the cluster that was backed up, or in a cluster that its clients do not call.")
-    boolean skipsTokenWait;
 
     @Option(
             names = "--to-time",
@@ -95,23 +83,6 @@ public final class RestoreCommand implements Runnable {
     Path workDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
     @Option(
-            names = "--replace",
-            description = "Swap the restored tables for the live ones in one step. Those become deleted tables.")
-    boolean replacesTables;
-
-    @Option(
-            names = "--stage-only",
-            description =
-                    "Load the staging tables for inspection, and stop. Repeat the command without it to publish them.")
-    boolean stagesOnly;
-
-    @Option(
-            names = "--omit-sse",
-            description =
-                    "Restore tables without their SSESpecification, which a cluster without a master key refuses.")
-    boolean omitsEncryptionSetting;
-
-    @Option(
             names = "--allow-inexact-tables",
             description =
                     "With --to-time: restore the exact items of a table although its settings or its existence at that time are unknown. It gets no time to live and no global index.")
@@ -123,8 +94,8 @@ public final class RestoreCommand implements Runnable {
 
     @Override
     public void run() {
-        if (concurrency < 1) {
-            throw new CommandException("--concurrency must be positive, got " + concurrency);
+        if (options.concurrency < 1) {
+            throw new CommandException("--concurrency must be positive, got " + options.concurrency);
         }
         if (partitionKey == null && sortKey != null) {
             throw new CommandException("--sort-key needs --partition-key");
@@ -140,24 +111,31 @@ public final class RestoreCommand implements Runnable {
         if (toTime == null && allowsInexactTables) {
             throw new CommandException("--allow-inexact-tables needs --to-time");
         }
-        cipher = keyOptions.createCipher();
+        FileCipher cipher = keyOptions.createCipher();
         Instant time = toTime == null ? null : parseTime(toTime);
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
-        if (toTime == null) {
-            ArchiveCut.requireNoArchive(inputDirectory);
-        }
-        try (var client = new AdminClient(cluster.readFile())) {
-            var restore = new Restore(this, new ClusterClient(client), commandLine.getOut(), commandLine.getErr());
+        try (var _ = locations) {
+            Location inputDirectory = locations.parseLocation(input);
             if (toTime == null) {
-                restore.runRestore(TableExport.readExports(inputDirectory, keys, cipher));
-            } else {
-                restoreCut(
-                        restore,
-                        new ArchiveCut(
-                                inputDirectory, time, cipher, time == null ? restore.fetchStartedCutIds() : Set.of()));
+                ArchiveCut.requireNoArchive(inputDirectory);
+            }
+            try (var client = new AdminClient(cluster.readFile())) {
+                var restore = new Restore(
+                        options, cipher, new ClusterClient(client), commandLine.getOut(), commandLine.getErr());
+                if (toTime == null) {
+                    restore.runRestore(TableExport.readExports(inputDirectory, keys, cipher), Duration.ZERO);
+                } else {
+                    restoreCut(
+                            restore,
+                            new ArchiveCut(
+                                    inputDirectory,
+                                    time,
+                                    cipher,
+                                    time == null ? restore.fetchStartedCutIds() : Set.of()));
+                }
             }
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot restore from " + inputDirectory, exception);
+            throw new UncheckedIOException("cannot restore from " + input, exception);
         }
     }
 
@@ -177,12 +155,12 @@ public final class RestoreCommand implements Runnable {
                 .flush();
         try {
             List<TableExport> exports = cut.writeExports(
-                    tableMappings.stream()
+                    options.tableMappings.stream()
                             .map(mapping -> mapping.split(":", 2)[0])
                             .collect(Collectors.toSet()),
                     directory);
             cut.listWarnings().forEach(warning -> log.printf("%s%n", warning).flush());
-            restore.runRestore(exports);
+            restore.runRestore(exports, Duration.ZERO);
         } finally {
             deleteWorkDirectory(directory);
             shutdownHook.close();

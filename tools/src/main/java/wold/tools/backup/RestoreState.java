@@ -257,8 +257,7 @@ final class RestoreState {
     void requireAllItems(ItemCounter counter) {
         String name = getStagingTable().name();
         long itemCount = counter.countItems(name);
-        long expectedCount =
-                export.files().stream().mapToLong(DataFile::itemCount).sum();
+        long expectedCount = export.countItems();
         if (itemCount != expectedCount) {
             requireStagingTable();
             throw new CommandException(

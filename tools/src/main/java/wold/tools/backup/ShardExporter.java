@@ -6,7 +6,6 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +21,7 @@ import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterFile;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.Location;
 
 /** Copies one shard of one table from a snapshot to a data file. Any thread may call it. */
 final class ShardExporter {
@@ -38,7 +38,7 @@ final class ShardExporter {
     private final ClusterReport placement;
     private final ShardRanges ranges;
     private final SnapshotLease lease;
-    private final Path backupDirectory;
+    private final Location backupDirectory;
     private final FileCipher cipher;
     private final Throttle throttle;
     private final ProgressReporter progress;
@@ -47,7 +47,7 @@ final class ShardExporter {
             ClusterClient cluster,
             ClusterReport placement,
             SnapshotLease lease,
-            Path backupDirectory,
+            Location backupDirectory,
             FileCipher cipher,
             Throttle throttle,
             ProgressReporter progress) {
@@ -124,6 +124,7 @@ final class ShardExporter {
             writer.writeItem(item);
         }
         progress.addItems(page.items().size());
+        progress.addBytes(page.items().stream().mapToLong(ByteBuffer::remaining).sum());
         return page.nextToken();
     }
 

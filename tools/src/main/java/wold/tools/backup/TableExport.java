@@ -3,14 +3,11 @@ package wold.tools.backup;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import wold.item.TableDefinition.KeyAttribute;
@@ -18,16 +15,45 @@ import wold.tools.archive.ArchiveCut;
 import wold.tools.cluster.CommandException;
 import wold.tools.encryption.FileCipher;
 import wold.tools.encryption.ManifestSignature;
+import wold.tools.location.Location;
 
 /** One table of a backup or of an archive's {@code cut}, or a DynamoDB export. {@code directory} holds its manifests and {@code data/}, and {@code epoch} is that of a backup's snapshot, or 0. */
 public record TableExport(
         TableSchema schema,
-        Path directory,
+        Location directory,
         List<DataFile> files,
         int epoch,
         @Nullable String snapshotToken,
-        @Nullable ArchiveCut cut) {
-    private static final int MAX_SEARCH_DEPTH = 8;
+        @Nullable ArchiveCut cut,
+        Layout layout) {
+    /** Where the data files are, and whether they are compressed. */
+    public enum Layout {
+        /** In {@code data/}, with a manifest. */
+        EXPORT,
+        /** At their keys below {@code directory}. */
+        GZIP_OBJECTS,
+        PLAIN_OBJECTS;
+
+        /** The reader closes {@code input}, which has the content of {@code file}. */
+        DataFileReader createReader(Location file, InputStream input) throws IOException {
+            try {
+                return new DataFileReader(file, this == PLAIN_OBJECTS ? input : new GZIPInputStream(input, 16 << 10));
+            } catch (IOException | RuntimeException exception) {
+                input.close();
+                throw exception;
+            }
+        }
+    }
+
+    public TableExport(
+            TableSchema schema,
+            Location directory,
+            List<DataFile> files,
+            int epoch,
+            @Nullable String snapshotToken,
+            @Nullable ArchiveCut cut) {
+        this(schema, directory, files, epoch, snapshotToken, cut, Layout.EXPORT);
+    }
 
     /** Only an export that Wold wrote has the members with the prefix {@code wold}, since release 0.3.0. */
     private record Summary(
@@ -39,33 +65,34 @@ public record TableExport(
             @JsonSetter(nulls = Nulls.SET) @Nullable String woldSnapshotToken) {}
 
     /** {@code keys} come from the command line: a DynamoDB export does not name its table's keys. */
-    public static List<TableExport> readExports(Path inputDirectory, List<KeyAttribute> keys, FileCipher cipher) {
+    public static List<TableExport> readExports(Location inputDirectory, List<KeyAttribute> keys, FileCipher cipher) {
         var backup = new BackupDirectory(inputDirectory);
-        if (Files.exists(backup.getManifestFile())) {
+        if (backup.getManifestFile().exists()) {
             if (!keys.isEmpty()) {
                 throw new CommandException("--partition-key is only for a DynamoDB export; " + backup.getManifestFile()
                         + " names the keys");
             }
             return readBackup(backup, cipher, false);
         }
-        if (Files.exists(backup.getPartDirectory())) {
+        if (backup.getPartDirectory().exists()
+                || !backup.getPartDirectory().listNames().isEmpty()) {
             throw new CommandException("the backup in " + inputDirectory + " is incomplete: it has no backup.json");
         }
         return List.of(readDynamoDbExport(findSummary(inputDirectory), keys, cipher));
     }
 
-    public static List<TableExport> readExports(Path inputDirectory, List<KeyAttribute> keys) {
+    public static List<TableExport> readExports(Location inputDirectory, List<KeyAttribute> keys) {
         return readExports(inputDirectory, keys, FileCipher.PLAINTEXT);
     }
 
     /** Unlike {@link #readExports}, it accepts the unsigned base without data files that release 0.4.0 wrote for empty tables. */
-    public static List<TableExport> readBase(Path directory, FileCipher cipher) {
+    public static List<TableExport> readBase(Location directory, FileCipher cipher) {
         return readBackup(new BackupDirectory(directory), cipher, true);
     }
 
     /** Only release 0.4.0 wrote encrypted data files without signing their manifest. */
     private static void authenticateManifest(
-            Path file, byte[] content, List<TableExport> exports, FileCipher cipher, boolean acceptsNoFiles) {
+            Location file, byte[] content, List<TableExport> exports, FileCipher cipher, boolean acceptsNoFiles) {
         if (ManifestSignature.verifySignature(file, content, cipher)
                 || cipher.keys().isEmpty()) {
             return;
@@ -79,6 +106,19 @@ public record TableExport(
                         export.files.stream().anyMatch(data -> data.hasSignedManifest(export.directory, cipher)))) {
             throw new CommandException(file + " was changed or is damaged: its signature is missing");
         }
+    }
+
+    /** Returns this export with the settings and indexes of {@code target}. */
+    public TableExport withDefinitionOf(TableSchema target) {
+        return new TableExport(schema.withDefinitionOf(target), directory, files, epoch, snapshotToken, cut, layout);
+    }
+
+    public long countItems() {
+        return files.stream().mapToLong(DataFile::itemCount).sum();
+    }
+
+    Location locateFile(DataFile file) {
+        return layout == Layout.EXPORT ? file.resolvePath(directory) : directory.resolve(file.dataFileS3Key());
     }
 
     /** Returns a checksum of the keys and the files, by which a restore recognizes its own earlier run. */
@@ -127,28 +167,23 @@ public record TableExport(
         return exports;
     }
 
-    private static Path findSummary(Path inputDirectory) {
-        try (Stream<Path> found = Files.find(
-                inputDirectory,
-                MAX_SEARCH_DEPTH,
-                (path, _) -> path.endsWith(BackupDirectory.SUMMARY_NAME),
-                FileVisitOption.FOLLOW_LINKS)) {
-            List<Path> summaries = found.limit(2).toList();
-            if (summaries.isEmpty()) {
-                throw new CommandException(
-                        inputDirectory + " has no complete backup or export: found neither backup.json nor "
-                                + BackupDirectory.SUMMARY_NAME);
-            }
-            if (summaries.size() > 1) {
-                throw new CommandException("--input must name one backup or export, but it contains " + summaries);
-            }
-            return summaries.getFirst();
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read input directory " + inputDirectory, exception);
+    private static Location findSummary(Location inputDirectory) {
+        List<Location> summaries = inputDirectory.listFiles().stream()
+                .filter(file -> file.getName().equals(BackupDirectory.SUMMARY_NAME))
+                .limit(2)
+                .toList();
+        if (summaries.isEmpty()) {
+            throw new CommandException(
+                    inputDirectory + " has no complete backup or export: found neither backup.json nor "
+                            + BackupDirectory.SUMMARY_NAME);
         }
+        if (summaries.size() > 1) {
+            throw new CommandException("--input must name one backup or export, but it contains " + summaries);
+        }
+        return summaries.getFirst();
     }
 
-    private static TableExport readDynamoDbExport(Path summaryFile, List<KeyAttribute> keys, FileCipher cipher) {
+    private static TableExport readDynamoDbExport(Location summaryFile, List<KeyAttribute> keys, FileCipher cipher) {
         byte[] content = JsonFiles.readBytes(summaryFile);
         JsonNode json = JsonFiles.parseValue(summaryFile, content, JsonNode.class);
         String kind = json.path("exportType").stringValue("FULL_EXPORT") + " in "
@@ -157,7 +192,7 @@ public record TableExport(
             throw new CommandException(summaryFile + " describes " + kind + ", expected FULL_EXPORT in DYNAMODB_JSON");
         }
         Summary summary = JsonFiles.parseValue(summaryFile, content, Summary.class);
-        Path fileList = summaryFile.resolveSibling(BackupDirectory.FILE_LIST_NAME);
+        Location fileList = summaryFile.getParent().resolve(BackupDirectory.FILE_LIST_NAME);
         byte[] fileListContent = JsonFiles.readBytes(fileList);
         if (!cipher.keys().isEmpty()
                 && json.has("woldFileListMd5")
@@ -178,7 +213,7 @@ public record TableExport(
         String tableName = summary.tableArn().substring(summary.tableArn().lastIndexOf('/') + 1);
         var export = new TableExport(
                 TableSchema.createWithTableId(tableName, keys, summary.woldTableId()),
-                summaryFile.resolveSibling(".").normalize(),
+                summaryFile.getParent(),
                 files,
                 Objects.requireNonNullElse(summary.woldEpoch(), 0),
                 summary.woldSnapshotToken(),

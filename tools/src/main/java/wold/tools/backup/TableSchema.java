@@ -205,6 +205,21 @@ public record TableSchema(
                 replaced.options);
     }
 
+    /** Keeps what identifies the items' history. */
+    TableSchema withDefinitionOf(TableSchema target) {
+        return new TableSchema(
+                name,
+                keys,
+                creationTime,
+                target.conflictMode,
+                target.timeToLiveAttribute,
+                target.deletionProtected,
+                tableId,
+                restored,
+                settingsVersion,
+                target.options);
+    }
+
     private boolean describesExport() {
         return creationTime.isEmpty();
     }
@@ -261,7 +276,7 @@ public record TableSchema(
         if (options != null) {
             options.forEach(request::putIfAbsent);
             request.remove(INDEX_CREATIONS);
-            // It is the default from cluster version 5 on, and is refused before.
+            // It is the default.
             request.remove(IDEMPOTENCY_REQUIRED);
             // These include the keys of the indexes.
             request.compute(

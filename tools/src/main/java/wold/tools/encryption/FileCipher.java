@@ -11,14 +11,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wold.crypto.MasterKey;
 import wold.crypto.RecordCipher;
 import wold.tools.cluster.CommandException;
+import wold.tools.location.Location;
 
 /**
  * Encrypts the files of a backup. A file is {@link #MAGIC}, the key's id, a random first context (8 bytes) and sealed records
@@ -49,8 +48,8 @@ public record FileCipher(List<MasterKey> keys, boolean signsManifests) {
     }
 
     /** Returns the id of the key that has encrypted {@code file}, or null if it is plaintext. */
-    public static @Nullable String readKeyId(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
+    public static @Nullable String readKeyId(Location file) throws IOException {
+        try (InputStream input = file.openInput()) {
             return readKeyId(input);
         }
     }
@@ -77,8 +76,8 @@ public record FileCipher(List<MasterKey> keys, boolean signsManifests) {
     }
 
     /** This method and the stream throw {@link CommandException} for a file of another key, or a damaged one. */
-    public InputStream openInput(Path file) throws IOException {
-        InputStream input = new BufferedInputStream(Files.newInputStream(file));
+    public InputStream openInput(Location file) throws IOException {
+        InputStream input = new BufferedInputStream(file.openInput());
         try {
             input.mark(MAGIC.length() + MasterKey.ID_CHARS);
             String id = readKeyId(input);
@@ -98,7 +97,7 @@ public record FileCipher(List<MasterKey> keys, boolean signsManifests) {
     }
 
     /** Returns the key with {@code id}, which {@code file} needs. */
-    MasterKey requireKey(Path file, String id) {
+    MasterKey requireKey(Location file, String id) {
         return keys.stream()
                 .filter(candidate -> candidate.getId().equals(id))
                 .findFirst()
@@ -154,7 +153,7 @@ public record FileCipher(List<MasterKey> keys, boolean signsManifests) {
     }
 
     private static final class OpeningInput extends InputStream {
-        private final Path file;
+        private final Location file;
         private final InputStream input;
         private final RecordCipher cipher;
         private final byte[] record = new byte[RECORD_BYTES];
@@ -162,7 +161,7 @@ public record FileCipher(List<MasterKey> keys, boolean signsManifests) {
         private int recordBytes = RECORD_BYTES;
         private long context;
 
-        OpeningInput(Path file, InputStream input, RecordCipher cipher, long context) {
+        OpeningInput(Location file, InputStream input, RecordCipher cipher, long context) {
             this.file = file;
             this.input = input;
             this.cipher = cipher;

@@ -2,13 +2,13 @@ package wold.tools.encryption;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wold.crypto.MasterKey;
 import wold.tools.cluster.CommandException;
+import wold.tools.location.Location;
 
 /** The last member of a manifest or an index line of an encrypted backup or archive: the key's id, and the HMAC of all bytes before that member. */
 public final class ManifestSignature {
@@ -45,12 +45,12 @@ public final class ManifestSignature {
         return matcher.matches() ? matcher.group(2) : null;
     }
 
-    public static boolean verifySignature(Path file, byte[] line, FileCipher cipher) {
+    public static boolean verifySignature(Location file, byte[] line, FileCipher cipher) {
         return verifySignature(file, line, "", cipher);
     }
 
     /** Returns false if {@code line}, the content of {@code file}, has no signature. Throws if it has a wrong one, or one of another key. */
-    public static boolean verifySignature(Path file, byte[] line, String context, FileCipher cipher) {
+    public static boolean verifySignature(Location file, byte[] line, String context, FileCipher cipher) {
         Matcher matcher = SIGNED_LINE.matcher(new String(line, ISO_8859_1));
         if (!matcher.matches()) {
             return false;

@@ -27,6 +27,8 @@ import wold.crypto.MasterKey;
 import wold.tools.backup.JsonFiles;
 import wold.tools.encryption.FileCipher;
 import wold.tools.encryption.ManifestSignature;
+import wold.tools.location.FileLocation;
+import wold.tools.location.Location;
 
 /** Changes an encrypted archive without its key. Each period has four checkpoints, 10 s apart. */
 class ArchiveAuthenticationTest {
@@ -39,8 +41,8 @@ class ArchiveAuthenticationTest {
 
     @BeforeEach
     void createArchive() throws IOException {
-        archive = new ArchiveDirectory(directory, CIPHER);
-        archive.openForWriting().close();
+        archive = new ArchiveDirectory(new FileLocation(directory), CIPHER);
+        archive.openForWriting(true).close();
     }
 
     @Test
@@ -85,7 +87,7 @@ class ArchiveAuthenticationTest {
         switch (removed) {
             case "line" -> editLines(afterGap, List::removeLast);
             case "period" -> afterGap.deleteFiles();
-            case "base.json" -> Files.delete(afterGap.path().resolve(removed));
+            case "base.json" -> Files.delete(getPath(afterGap.path()).resolve(removed));
             default -> Files.delete(directory.resolve(removed));
         }
 
@@ -100,7 +102,10 @@ class ArchiveAuthenticationTest {
         Period second = writePeriod(30, true);
         assertThat(createCut(55).writeExports(Set.of(), directory)).isEmpty();
 
-        Files.copy(first.path().resolve(name), second.path().resolve(name), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(
+                getPath(first.path()).resolve(name),
+                getPath(second.path()).resolve(name),
+                StandardCopyOption.REPLACE_EXISTING);
 
         assertThatThrownBy(() -> createCut(55).writeExports(Set.of(), directory))
                 .hasMessageContaining("fails authentication");
@@ -113,7 +118,7 @@ class ArchiveAuthenticationTest {
 
         removeSignatures(period);
         if (removesDataFiles) {
-            IoUtil.delete(period.path().resolve("data").toFile(), false);
+            IoUtil.delete(getPath(period.path()).resolve("data").toFile(), false);
             editLines(period, lines -> lines.replaceAll(line -> line.replaceAll("\"files\":\\[.*?]", "\"files\":[]")));
         }
 
@@ -137,34 +142,37 @@ class ArchiveAuthenticationTest {
     /** Release 0.4.0 ignores signatures, and would append unsigned lines. It reads only lines that start with their checksum. */
     @Test
     void startsASignedIndexWithALineThatThePreviousReleaseRefuses() throws IOException {
-        assertThat(Files.readString(writePeriod(0, false).path().resolve("index")))
+        assertThat(Files.readString(getPath(writePeriod(0, false).path()).resolve("index")))
                 .matches("(?s)[0-9a-f]+ .*");
-        assertThat(Files.readString(writePeriod(30, true).path().resolve("index")))
+        assertThat(Files.readString(getPath(writePeriod(30, true).path()).resolve("index")))
                 .startsWith("+");
     }
 
     @Test
     void needsTheKeyOfAPeriodWithoutItemsToResume() throws IOException {
         Period period = writePeriod(0, true);
-        IoUtil.delete(period.path().resolve("data").toFile(), false);
-        IoUtil.delete(period.getBaseDirectory().toFile(), false);
+        IoUtil.delete(getPath(period.path()).resolve("data").toFile(), false);
+        IoUtil.delete(getPath(period.getBaseDirectory("")).toFile(), false);
         var otherCipher = new FileCipher(List.of(MasterKey.generateKey(new Random(2))));
 
-        assertThatThrownBy(new ArchiveDirectory(directory, otherCipher)::requireKeysOfLastBase)
+        assertThatThrownBy(new ArchiveDirectory(new FileLocation(directory), otherCipher)::requireKeysOfLastBase)
                 .hasMessageContaining("needs the keys");
     }
 
     private ArchiveCut createCut(Integer seconds) throws IOException {
-        return new ArchiveCut(directory, seconds == null ? null : Instant.ofEpochSecond(seconds), CIPHER);
+        return new ArchiveCut(
+                new FileLocation(directory), seconds == null ? null : Instant.ofEpochSecond(seconds), CIPHER);
     }
 
     private Period writePeriod(long startSeconds, boolean isSigned) throws IOException {
         Checkpoint last = createCheckpoint(startSeconds);
         Period period = archive.createPeriod(
-                new Period.Header("arn", 2, isSigned ? new Period.Signing(last.timestamp(), false) : null), last);
+                archive.findNextPeriodNumber(),
+                new Period.Header("arn", 2, isSigned ? new Period.Signing(last.timestamp(), false) : null),
+                last);
         for (long seconds = startSeconds + 10; seconds <= startSeconds + 30; seconds += 10) {
-            try (var writer = new ChangeWriter(period, last.timestamp(), period.getWritingCipher())) {
-                writer.addLine("{}".getBytes(UTF_8));
+            try (var writer = new ChangeWriter(period, last.timestamp(), period.getWritingCipher(), "")) {
+                writer.addLines(List.of("{}".getBytes(UTF_8)));
                 var next = new Checkpoint(
                         seconds * 1_000_000,
                         seconds * 1_000,
@@ -182,10 +190,15 @@ class ArchiveAuthenticationTest {
         String manifest = "{'version':1,'name':'%d','epoch':1,'startTime':'%s','snapshotTime':'%s','tables':[]}\n"
                 .formatted(startSeconds, Instant.EPOCH, Instant.EPOCH);
         Files.write(
-                Files.createDirectory(period.getBaseDirectory()).resolve("backup.json"),
+                Files.createDirectory(getPath(period.getBaseDirectory(""))).resolve("backup.json"),
                 ManifestSignature.addSignature(manifest.replace('\'', '"').getBytes(UTF_8), period.getWritingCipher()));
         period.writeBaseEnd(new Period.BaseEnd(
-                (startSeconds + 1) * 1_000_000, (startSeconds + 1) * 1_000, Map.of(), 2, period.computeManifestMd5()));
+                (startSeconds + 1) * 1_000_000,
+                (startSeconds + 1) * 1_000,
+                Map.of(),
+                2,
+                Period.computeManifestMd5(period.getBaseDirectory("")),
+                null));
         if (isSigned) {
             new ArchiveHead(period.getNumber(), last.timestamp()).writeHead(archive);
         }
@@ -195,7 +208,7 @@ class ArchiveAuthenticationTest {
     private void removeSignatures(Period period) throws IOException {
         editLines(period, lines -> lines.replaceAll(ArchiveAuthenticationTest::removeSignature));
         for (String name : List.of("period.json", "base.json", "base/backup.json")) {
-            Path file = period.path().resolve(name);
+            Path file = getPath(period.path()).resolve(name);
             Files.writeString(file, removeSignature(Files.readString(file)).replaceAll(",\"signing\":\\{.*?}", ""));
         }
         Files.delete(directory.resolve("head.json"));
@@ -206,7 +219,7 @@ class ArchiveAuthenticationTest {
     }
 
     private static List<String> readLines(Period period) throws IOException {
-        return Files.readAllLines(period.path().resolve("index")).stream()
+        return Files.readAllLines(getPath(period.path()).resolve("index")).stream()
                 .map(line -> line.split(" ", 2)[1])
                 .toList();
     }
@@ -221,10 +234,14 @@ class ArchiveAuthenticationTest {
             checksum.update((index.length() + json).getBytes(UTF_8));
             index.append(Long.toHexString(checksum.getValue()) + " " + json + "\n");
         }
-        Files.writeString(period.path().resolve("index"), index);
+        Files.writeString(getPath(period.path()).resolve("index"), index);
     }
 
     private static Checkpoint createCheckpoint(long seconds) {
         return new Checkpoint(seconds * 1_000_000, seconds * 1_000, List.of(), 0, Map.of(), null, null, null, null);
+    }
+
+    private static Path getPath(Location location) {
+        return ((FileLocation) location).path();
     }
 }

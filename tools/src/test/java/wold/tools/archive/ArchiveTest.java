@@ -36,7 +36,10 @@ import wold.tools.SyncRecorder;
 import wold.tools.backup.DataFile;
 import wold.tools.backup.JsonFiles;
 import wold.tools.backup.TableSchema;
+import wold.tools.bench.Parallel;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.FileLocation;
+import wold.tools.location.Location;
 
 class ArchiveTest {
     @TempDir
@@ -45,7 +48,7 @@ class ArchiveTest {
     @Test
     void replacesAPartialLineAndDetectsAMissingOne() throws IOException {
         Period period = createPeriod("a", 0, -1, 10);
-        Path index = period.path().resolve("index");
+        Path index = getPath(period.path()).resolve("index");
         Files.writeString(index, "12ab {\"timest", StandardOpenOption.APPEND);
         assertThat(period.readCheckpoints()).hasSize(2);
         appendCheckpoint(period, createCheckpoint(20));
@@ -86,7 +89,7 @@ class ArchiveTest {
                 .map(Checkpoint::tables)
                 .isEqualTo(expectedTables);
         assertThat(selectTables(5)).hasSize(196).containsKey("t6").doesNotContainKey("t5");
-        assertThat(Files.readAllLines(period.path().resolve("index")).subList(3, 12))
+        assertThat(Files.readAllLines(getPath(period.path()).resolve("index")).subList(3, 12))
                 .allMatch(line -> line.length() < 1_000 == isVersion5Active);
     }
 
@@ -96,7 +99,7 @@ class ArchiveTest {
         Period second = createPeriod("a", 100, 110, 200);
         createPeriod("b", 300, -1, 310);
         Period last = createPeriod("c", 400, 410, 500);
-        Coverage coverage = Coverage.readCoverage(new ArchiveDirectory(directory));
+        Coverage coverage = Coverage.readCoverage(new ArchiveDirectory(new FileLocation(directory)));
 
         assertThat(LongStream.of(4, 201, 305, 409, 501))
                 .allMatch(seconds -> findSpan(coverage, seconds * 1_000).isEmpty());
@@ -120,7 +123,8 @@ class ArchiveTest {
         var description = new ArchiveDescription(JsonMapper.shared()
                 .valueToTree(Map.of("ArchiveId", "id", "StreamArn", laterArn, "StreamStatus", "ENABLED")));
 
-        assertThat(Coverage.readCoverage(new ArchiveDirectory(directory)).spans())
+        assertThat(Coverage.readCoverage(new ArchiveDirectory(new FileLocation(directory)))
+                        .spans())
                 .map(Coverage.Span::endMillis)
                 .containsExactly(20_000L, 30_000L);
         assertThat(description.hasHistory("id", earlierArn, 0)).isTrue();
@@ -155,7 +159,7 @@ class ArchiveTest {
                 .anyMatch(file -> file.dataFileS3Key().contains("-"));
         List<Integer> values = new ArrayList<>();
         files.forEach(file -> file.readLines(
-                directory.resolve("first"),
+                new FileLocation(directory.resolve("first")),
                 FileCipher.PLAINTEXT,
                 line -> values.add(line.at("/Item/v").asInt())));
         assertThat(values)
@@ -198,44 +202,50 @@ class ArchiveTest {
     @Test
     void startsTheWindowOfAnUndeletedTableAtTheNextBase() throws IOException {
         Duration retention = Duration.ofDays(1);
-        var archive = new ArchiveDirectory(directory);
+        var archive = new ArchiveDirectory(new FileLocation(directory));
         Period first = createPeriod("a", 0, 1, 2);
         Map<Integer, TableSchema> tables =
                 Map.of(1, createSchema("undeleted", "u", false), 2, createSchema("created", "c", false));
         appendCheckpoint(first, createCheckpoint(10, 0, tables));
-        Period second = archive.createPeriod(new Period.Header("a", 3, null), createCheckpoint(10, 0, tables));
+        Period second = archive.createPeriod(
+                archive.findNextPeriodNumber(), new Period.Header("a", 3, null), createCheckpoint(10, 0, tables));
         appendCheckpoint(second, createCheckpoint(20, 0, tables));
         assertThat(TableWindows.readWindows(archive, _ -> {}).getEarliestMillisByTableId(retention))
                 .isEqualTo(Map.of("c", 10_000L));
 
-        second.writeBaseEnd(new Period.BaseEnd(25_000_000, 25_000, Map.of(1, "undeleted", 2, "created"), 3, null));
+        second.writeBaseEnd(
+                new Period.BaseEnd(25_000_000, 25_000, Map.of(1, "undeleted", 2, "created"), 3, null, null));
         appendCheckpoint(second, createCheckpoint(30, 0, tables));
         assertThat(TableWindows.readWindows(archive, _ -> {}).getEarliestMillisByTableId(retention))
                 .isEqualTo(Map.of("c", 10_000L, "u", 30_000L));
         assertThat(TableWindows.readWindows(archive, _ -> {}).getEarliestMillisByTableId(Duration.ofSeconds(5)))
                 .containsEntry("c", 25_000L);
 
-        archive.createPeriod(new Period.Header("b", 3, null), createCheckpoint(40, 0, tables));
+        archive.createPeriod(
+                archive.findNextPeriodNumber(), new Period.Header("b", 3, null), createCheckpoint(40, 0, tables));
         assertThat(TableWindows.readWindows(archive, _ -> {}).getEarliestMillisByTableId(retention))
                 .isEmpty();
     }
 
-    @Test
-    void writesEachChangeToOneOfSeveralFiles() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void writesEachChangeOnceToAtMostOneFileForEachThread(int threadCount) throws IOException {
         Period period = createPeriod("a", 0, 1, 2);
         String padding = " ".repeat(ChangeWriter.CHUNK_BYTES / 2);
-        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT)) {
-            IntStream.range(0, 11)
-                    .forEach(index -> writer.addLine(
-                            ("{\"TableNumber\":" + index + padding + "}").getBytes(StandardCharsets.UTF_8)));
+        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT, "")) {
+            Parallel.runTasks(
+                    41,
+                    threadCount,
+                    index -> writer.addLines(
+                            List.of(("{\"TableNumber\":" + index + padding + "}").getBytes(StandardCharsets.UTF_8))));
             List<DataFile> files = writer.finishFiles();
             List<Integer> numbers = new ArrayList<>();
             files.forEach(file -> new ChangeFile(period, file)
                     .readChanges(FileCipher.PLAINTEXT, change -> numbers.add(change.getTableNumber())));
-            assertThat(files).hasSize(4);
+            assertThat(files).hasSizeBetween(1, threadCount);
             assertThat(numbers)
                     .containsExactlyInAnyOrderElementsOf(
-                            IntStream.range(0, 11).boxed().toList());
+                            IntStream.range(0, 41).boxed().toList());
         }
     }
 
@@ -243,10 +253,10 @@ class ArchiveTest {
     @CsvSource({"2100, 2100000", "10000, 3999999", "29600, 4600000"})
     void cutsAnOutageAfterTheWritesThatWerePending(long wallMillis, long expectedTimestamp) throws IOException {
         Period period = createPeriod("a", 0, 1, 2);
-        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT)) {
+        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT, "")) {
             Map.of(2_500_000, 2_500, 2_600_000, 0, 2_700_000, 2_700, 2_800_000, 0, 4_000_000, 29_000, 4_600_001, 29_601)
-                    .forEach((timestamp, millis) -> writer.addLine(JsonFiles.MAPPER.writeValueAsBytes(
-                            Map.of("Millis", millis, "transaction", Map.of("CommitTimestamp", timestamp)))));
+                    .forEach((timestamp, millis) -> writer.addLines(List.of(JsonFiles.MAPPER.writeValueAsBytes(
+                            Map.of("Millis", millis, "transaction", Map.of("CommitTimestamp", timestamp))))));
             appendCheckpoint(
                     period, new Checkpoint(5_000_000, 30_000, writer.finishFiles(), 0, null, null, null, null, null));
         }
@@ -316,7 +326,7 @@ class ArchiveTest {
         Map<Integer, TableSchema> oldTables = Map.of(2, createSchema("name", "old", false));
         Map<Integer, TableSchema> newTables = Map.of(3, createSchema("name", "new", false));
         appendCheckpoint(period, createCheckpoint(2, 0, oldTables));
-        Path index = period.path().resolve("index");
+        Path index = getPath(period.path()).resolve("index");
         byte[] earlierLines = Files.readAllBytes(index);
         appendCheckpoint(period, createCheckpoint(10, 1, newTables));
         assertThatThrownBy(() -> createCut(Instant.ofEpochMilli(wallMillis)).selectTables(Set.of()))
@@ -337,32 +347,32 @@ class ArchiveTest {
     void losesOnlyTheTimesOfADamagedPeriod(String fileName) throws IOException {
         Period first = createPeriod("a", 0, 5, 100);
         createPeriod("a", 100, 110, 200);
-        Files.writeString(first.path().resolve(fileName), "damage\n");
+        Files.writeString(getPath(first.path()).resolve(fileName), "damage\n");
         assertThat(createCut(null).formatId()).endsWith(" 200000000");
         assertThatThrownBy(() -> createCut(Instant.ofEpochSecond(105)))
                 .hasMessageContainingAll("does not cover", fileName);
         List<String> damages = new ArrayList<>();
-        assertThat(TableWindows.readWindows(new ArchiveDirectory(directory), damages::add)
+        assertThat(TableWindows.readWindows(new ArchiveDirectory(new FileLocation(directory)), damages::add)
                         .hasBase())
                 .isTrue();
         assertThat(damages).hasSize(1);
 
-        Files.writeString(createPeriod("a", 200, 210, 300).path().resolve(fileName), "damage\n");
+        Files.writeString(getPath(createPeriod("a", 200, 210, 300).path()).resolve(fileName), "damage\n");
         assertThatThrownBy(() -> createCut(null)).hasMessageContaining("the latest time is unknown");
         assertThat(createCut(Instant.ofEpochSecond(150)).formatId()).endsWith(" 150000000");
     }
 
     @Test
     void syncsTheParentOfEachCreatedDirectory() throws IOException {
-        var archive = new ArchiveDirectory(directory.resolve("archives/first"));
-        assertThat(SyncRecorder.recordSyncs(() -> archive.openForWriting().close()))
-                .contains(directory, directory.resolve("archives"), archive.path());
+        var archive = new ArchiveDirectory(new FileLocation(directory.resolve("archives/first")));
+        assertThat(SyncRecorder.recordSyncs(() -> archive.openForWriting(true).close()))
+                .contains(directory, directory.resolve("archives"), getPath(archive.path()));
     }
 
     @Test
     void syncsTheDeletionOfTheIndexOfAPeriod() throws IOException {
         Period period = createPeriod("a", 0, 1, 2);
-        assertThat(SyncRecorder.recordSyncs(period::deleteFiles)).contains(period.path());
+        assertThat(SyncRecorder.recordSyncs(period::deleteFiles)).contains(getPath(period.path()));
     }
 
     @Test
@@ -401,9 +411,9 @@ class ArchiveTest {
     @Test
     void refusesATimeAtWhichACheckpointLacksAWrittenTable() throws IOException {
         Period period = createPeriod("a", 0, 1, 2);
-        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT)) {
-            writer.addLine(JsonFiles.MAPPER.writeValueAsBytes(
-                    Map.of("TableNumber", 2, "transaction", Map.of("CommitTimestamp", 4_000_000))));
+        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT, "")) {
+            writer.addLines(List.of(JsonFiles.MAPPER.writeValueAsBytes(
+                    Map.of("TableNumber", 2, "transaction", Map.of("CommitTimestamp", 4_000_000)))));
             appendCheckpoint(
                     period, new Checkpoint(6_000_000, 6_000, writer.finishFiles(), 0, null, null, null, null, null));
         }
@@ -628,10 +638,10 @@ class ArchiveTest {
                 2, createSchema("unchanged", "u", false),
                 3, createSchema("changed", "c", false, null, 1),
                 4, createSchema("empty", "e", false));
-        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT)) {
+        try (var writer = new ChangeWriter(period, 2, FileCipher.PLAINTEXT, "")) {
             List.of(2, 3)
-                    .forEach(number -> writer.addLine(JsonFiles.MAPPER.writeValueAsBytes(
-                            Map.of("TableNumber", number, "transaction", Map.of("CommitTimestamp", 4_000_000)))));
+                    .forEach(number -> writer.addLines(List.of(JsonFiles.MAPPER.writeValueAsBytes(
+                            Map.of("TableNumber", number, "transaction", Map.of("CommitTimestamp", 4_000_000))))));
             appendCheckpoint(
                     period, new Checkpoint(6_000_000, 6_000, writer.finishFiles(), 0, tables, null, null, null, null));
         }
@@ -671,10 +681,9 @@ class ArchiveTest {
     }
 
     private ArchiveCut createCut(Instant time) throws IOException {
-        JsonFiles.writeFile(
-                directory.resolve("archive.json"),
-                JsonFiles.encodeLines(List.of(new ArchiveDirectory.Manifest(1, "id", false))));
-        return new ArchiveCut(directory, time, FileCipher.PLAINTEXT);
+        new FileLocation(directory.resolve("archive.json"))
+                .writeFile(JsonFiles.encodeLines(List.of(new ArchiveDirectory.Manifest(1, "id", false))));
+        return new ArchiveCut(new FileLocation(directory), time, FileCipher.PLAINTEXT);
     }
 
     private Map<String, Integer> selectTables(long seconds, String... names) throws IOException {
@@ -731,16 +740,22 @@ class ArchiveTest {
     /** It has no base if {@code baseSeconds} is negative. */
     private Period createPeriod(String streamArn, long startSeconds, long baseSeconds, long endSeconds)
             throws IOException {
-        Period period = new ArchiveDirectory(directory)
-                .createPeriod(new Period.Header(streamArn, 2, null), createCheckpoint(startSeconds));
+        var archive = new ArchiveDirectory(new FileLocation(directory));
+        Period period = archive.createPeriod(
+                archive.findNextPeriodNumber(), new Period.Header(streamArn, 2, null), createCheckpoint(startSeconds));
         appendCheckpoint(period, createCheckpoint(endSeconds));
         if (baseSeconds >= 0) {
-            period.writeBaseEnd(new Period.BaseEnd(baseSeconds * 1_000_000, baseSeconds * 1_000, Map.of(), 2, null));
+            period.writeBaseEnd(
+                    new Period.BaseEnd(baseSeconds * 1_000_000, baseSeconds * 1_000, Map.of(), 2, null, null));
         }
         return period;
     }
 
     private static Checkpoint createCheckpoint(long seconds) {
         return createCheckpoint(seconds, 0, Map.of());
+    }
+
+    private static Path getPath(Location location) {
+        return ((FileLocation) location).path();
     }
 }

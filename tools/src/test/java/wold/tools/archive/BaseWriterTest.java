@@ -9,8 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import wold.tools.backup.BackupCommand;
+import wold.tools.backup.BackupOptions;
 import wold.tools.encryption.FileCipher;
+import wold.tools.location.FileLocation;
 
 class BaseWriterTest {
     /** Without a cluster, the first attempt fails, and its log line then throws the error. */
@@ -25,8 +26,14 @@ class BaseWriterTest {
                 throw new OutOfMemoryError("Java heap space");
             }
         };
-        try (var writer = new BaseWriter(new BackupCommand(), null, new ArchiveDirectory(directory), log)) {
-            writer.ensureBase(new Period(directory, FileCipher.PLAINTEXT, "archive", null));
+        try (var writer = new BaseWriter(
+                new ArchiveOptions(),
+                new BackupOptions(),
+                null,
+                new ArchiveDirectory(new FileLocation(directory)),
+                log)) {
+            writer.ensureBase(
+                    new Period(new FileLocation(directory), FileCipher.PLAINTEXT, "archive", null), ArchiveLock.NONE);
             writerThread.get().join();
 
             assertThatThrownBy(() -> writer.requireProgress(true)).hasMessageContaining("OutOfMemoryError");

@@ -12,14 +12,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wold.tools.SyncRecorder;
+import wold.tools.location.FileLocation;
 
 class BackupDirectoryTest {
     @Test
     void syncsTheParentOfEachCreatedDirectory(@TempDir Path root) throws IOException {
-        var backup = new BackupDirectory(root.resolve("backups/first"));
+        var backup = new BackupDirectory(new FileLocation(root.resolve("backups/first")));
 
         assertThat(SyncRecorder.recordSyncs(() -> backup.createDirectories(List.of())))
-                .contains(root, root.resolve("backups"), backup.path());
+                .contains(root, root.resolve("backups"), root.resolve("backups/first"));
     }
 
     /** A repeated command would accept an existing directory, although its parent was never synced. */
@@ -52,7 +53,7 @@ class BackupDirectoryTest {
 
     static final class DirectoryCreator {
         public static void main(String[] arguments) {
-            new BackupDirectory(Path.of(arguments[0])).createDirectories(List.of());
+            new BackupDirectory(new FileLocation(Path.of(arguments[0]))).createDirectories(List.of());
         }
     }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wold.crypto.MasterKey;
 import wold.crypto.RecordCipher;
+import wold.tools.location.FileLocation;
 
 class FileCipherTest {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -41,7 +42,7 @@ class FileCipherTest {
     }
 
     private byte[] decryptFile(byte[] content) throws IOException {
-        try (var input = cipher.openInput(Files.write(directory.resolve("file"), content))) {
+        try (var input = cipher.openInput(new FileLocation(Files.write(directory.resolve("file"), content)))) {
             return input.readAllBytes();
         }
     }
