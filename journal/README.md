@@ -31,6 +31,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [commit-latency](commit-latency.md): The steps from three round trips to one, each with its gain.
 - [streams](streams.md): Votes capture changes, replicas append them to files that expire whole, and the client merges transactions.
 - [point-in-time-restore](point-in-time-restore.md): One stream of all tables, an ordinary backup as the base, and an offline merge.
+- [cluster-backups](cluster-backups.md): A child process of one node runs the backups, with an access key for each epoch and conditional writes.
 - [commit-timestamps](commit-timestamps.md): A transaction commits at the highest timestamp of its votes, and idle shards log a clock.
 - [protocol-models](protocol-models.md): Executable models check each rule of the protocols.
 - [multi-shard-reads](multi-shard-reads.md): Atomic reads take two passes, and use no clock.

@@ -25,6 +25,9 @@ tests:
       - {series: 'wold_wal_sync_seconds_total{job="wold",instance="a0"}', values: '0+19x30'}
       - {series: 'wold_loop_core_wait_ratio{job="wold",instance="a0"}', values: '0.24x30'}
       - {series: 'wold_certificate_expiry_timestamp_seconds{job="wold",instance="a0"}', values: '2700000x30'}
+      - {series: 'wold_backup_lag_seconds{job="wold",instance="a0"}', values: '60x30'}
+      - {series: 'wold_backup_failing{job="wold",instance="a0"}', values: '0x30'}
+      - {series: 'wold_backup_last_job_failure_timestamp_seconds{job="wold",instance="a0"}', values: '0x30'}
       - {series: 'wold_certificate_reload_failed{job="wold",instance="a0"}', values: '0x30'}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
@@ -52,6 +55,9 @@ tests:
       - {series: 'wold_wal_sync_seconds_total{job="wold",instance="a0"}', values: '0+21x30'}
       - {series: 'wold_loop_core_wait_ratio{job="wold",instance="a0"}', values: '0.26x30'}
       - {series: 'wold_certificate_expiry_timestamp_seconds{job="wold",instance="a0"}', values: '500000x30'}
+      - {series: 'wold_backup_lag_seconds{job="wold",instance="a0"}', values: '61x30'}
+      - {series: 'wold_backup_failing{job="wold",instance="a0"}', values: '1x30'}
+      - {series: 'wold_backup_last_job_failure_timestamp_seconds{job="wold",instance="a0"}', values: '600x30'}
       - {series: 'wold_certificate_reload_failed{job="wold",instance="a0"}', values: '1x30'}
     alert_rule_test:
       - alertname: WoldNoNodeScraped
@@ -168,3 +174,21 @@ tests:
           - exp_labels: {severity: warning, job: wold, instance: a0}
             exp_annotations:
               summary: The TLS files on disk are invalid, so the node cannot restart. Read its log.
+      - alertname: WoldBackupBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: wold}
+            exp_annotations:
+              summary: The latest restorable time is over a minute old. `wold cluster status` shows the cause.
+      - alertname: WoldBackupFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: wold}
+            exp_annotations:
+              summary: The runner of the backups keeps failing. `wold cluster status` shows the cause.
+      - alertname: WoldBackupJobFailed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: wold}
+            exp_annotations:
+              summary: A backup, restore, export or import has failed. Run `wold backups list`.

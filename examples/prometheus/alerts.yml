@@ -112,3 +112,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The TLS files on disk are invalid, so the node cannot restart. Read its log.
+      - alert: WoldBackupBehind
+        expr: min by (job) (wold_backup_lag_seconds) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The latest restorable time is over a minute old. `wold cluster status` shows the cause.
+      - alert: WoldBackupFailing
+        expr: max by (job) (max_over_time(wold_backup_failing[2m])) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The runner of the backups keeps failing. `wold cluster status` shows the cause.
+      - alert: WoldBackupJobFailed
+        expr: time() - max by (job) (wold_backup_last_job_failure_timestamp_seconds > 0) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A backup, restore, export or import has failed. Run `wold backups list`.

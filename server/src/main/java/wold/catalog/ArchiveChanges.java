@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import wold.item.StreamDefinition;
 import wold.item.StreamView;
 import wold.metadata.ArchiveStatus;
@@ -11,17 +12,22 @@ import wold.metadata.ClusterMap;
 import wold.metadata.MapChange.Outcome;
 import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
+import wold.metadata.Requester;
 
 /** The rules for the stream of all tables, from which a continuous backup reads, as functions of the map. */
 public final class ArchiveChanges {
     private ArchiveChanges() {}
 
-    public static Outcome updateArchive(ClusterMap map, MapCommand.UpdateArchive command, long wallMillis) {
+    public static Outcome updateArchive(
+            ClusterMap map, MapCommand.UpdateArchive command, @Nullable Requester requester, long wallMillis) {
         ArchiveStatus status = command.status();
         ArchiveStatus current = map.streams().archive();
-        if (!current.equals(ArchiveStatus.NONE)
-                && command.action() == MapCommand.ArchiveAction.START
-                && !current.archiveId().equals(status.archiveId())) {
+        boolean isReserved =
+                !map.backups().recoveries().isEmpty() && !map.backups().runner().isRequester(requester);
+        if (command.action() == MapCommand.ArchiveAction.START
+                && (isReserved
+                        || (!current.equals(ArchiveStatus.NONE)
+                                && !current.archiveId().equals(status.archiveId())))) {
             return new Outcome(map, MapStatus.ALREADY_EXISTS);
         }
         return switch (command.action()) {
@@ -86,7 +92,7 @@ public final class ArchiveChanges {
                         .toList());
     }
 
-    private static ClusterMap stopArchive(ClusterMap map) {
+    static ClusterMap stopArchive(ClusterMap map) {
         return map.streams().archive().equals(ArchiveStatus.NONE)
                 ? map
                 : replaceStatus(StreamChanges.markDisabling(map, StreamDefinition.ALL_TABLES), ArchiveStatus.NONE);

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
+import wold.metadata.BackupCommand;
+import wold.metadata.Backups;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
@@ -19,6 +21,7 @@ import wold.metadata.TableDeletions;
 import wold.metadata.TableEvents;
 import wold.metadata.TablePublication;
 import wold.metadata.TableUpdate;
+import wold.routing.Topology;
 
 /** Tables and access keys as one loop sees them. Getters read the node's cache; callbacks run later on the loop. */
 public interface Catalog {
@@ -71,6 +74,12 @@ public interface Catalog {
     void fenceTimestamps(LongConsumer onFenced, Consumer<MapStatus> onFailure);
 
     void startStreamSegment(MapCommand.StartStreamSegment command, Consumer<MapStatus> callback);
+
+    Backups getBackups();
+
+    Topology getTopology();
+
+    void changeBackups(BackupCommand change, Consumer<MapStatus> callback);
 
     void setStreamRetention(int retentionSeconds, Consumer<MapStatus> callback);
 

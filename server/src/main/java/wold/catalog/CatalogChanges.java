@@ -30,7 +30,8 @@ public record CatalogChanges(
     static final long ACTIVATION_LEAD_MILLIS = 50;
 
     public Outcome createTable(ClusterMap map, TableDefinition definition, @Nullable StreamView streamView) {
-        if (map.tables().containsKey(definition.name())) {
+        if (map.tables().containsKey(definition.name())
+                || map.backups().findReservation(definition.name()).isPresent()) {
             return new Outcome(map, MapStatus.ALREADY_EXISTS);
         }
         if (map.nextTableId() + definition.listGlobalIndexes().size() > KeyLayout.MAX_TABLE_ID) {
@@ -223,7 +224,11 @@ public record CatalogChanges(
             if (replaced != null) {
                 published = published.withOptions(published.options().withSafeguardsOf(replaced.options()));
             }
-            changed = changed.withoutTable(table.name()).withTable(published);
+            changed = BackupChanges.recordPublication(
+                    changed.withoutTable(table.name()).withTable(published), requester, published, replaced);
+            if (changed == null) {
+                return new Outcome(map, MapStatus.NOT_FOUND);
+            }
             StreamDefinition stream = replaced == null
                     ? null
                     : map.streams()

@@ -15,6 +15,8 @@ import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.item.TableHistory;
 import wold.metadata.AccessKey;
+import wold.metadata.BackupCommand;
+import wold.metadata.Backups;
 import wold.metadata.DeletedTables;
 import wold.metadata.ExecutedCalls;
 import wold.metadata.MapCommand;
@@ -30,6 +32,7 @@ import wold.metadata.distribution.CoalescingQueue;
 import wold.metadata.distribution.ControlContext;
 import wold.metadata.distribution.MapCache;
 import wold.metadata.distribution.MetadataClient;
+import wold.routing.Topology;
 import wold.transaction.client.Database;
 
 /** The catalog as changes of the cluster map. */
@@ -143,7 +146,7 @@ public final class MapCatalog implements Catalog {
 
     @Override
     public @Nullable AccessKey getAccessKey(String id) {
-        return cache.isConfirmed() ? cache.getMap().accessKeys().get(id) : null;
+        return cache.isConfirmed() ? cache.getMap().findAccessKey(id) : null;
     }
 
     @Override
@@ -199,6 +202,21 @@ public final class MapCatalog implements Catalog {
     @Override
     public void updateArchive(MapCommand.UpdateArchive command, Consumer<MapStatus> callback) {
         sendCommand(command, status -> finishTransition(status, StreamDefinition.ALL_TABLES, callback));
+    }
+
+    @Override
+    public Backups getBackups() {
+        return cache.getMap().backups();
+    }
+
+    @Override
+    public Topology getTopology() {
+        return cache.getMap().topology();
+    }
+
+    @Override
+    public void changeBackups(BackupCommand change, Consumer<MapStatus> callback) {
+        sendCommand(new MapCommand.ChangeBackups(change), callback);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import wold.item.Digest;
 import wold.item.KeyLayout;
 import wold.item.ShardSplit;
@@ -36,7 +37,8 @@ public record ClusterMap(
         Streams streams,
         ClusterVersions versions,
         ClusterSettings settings,
-        TableEvents tableEvents) {
+        TableEvents tableEvents,
+        Backups backups) {
 
     public static ClusterMap createBootstrap(Topology topology, AccessKey initialKey) {
         return createBootstrap(topology, initialKey, Versions.SUPPORTED.max());
@@ -64,7 +66,8 @@ public record ClusterMap(
                         Streams.NONE,
                         ClusterVersions.createInitial(clusterVersion),
                         ClusterSettings.NONE,
-                        TableEvents.NONE)
+                        TableEvents.NONE,
+                        Backups.NONE)
                 .withAccessKey(initialKey);
     }
 
@@ -132,6 +135,16 @@ public record ClusterMap(
 
     public ClusterMap withTableEvents(TableEvents newEvents) {
         return ClusterMapBuilder.builder(this).tableEvents(newEvents).build();
+    }
+
+    public ClusterMap withBackups(Backups newBackups) {
+        return ClusterMapBuilder.builder(this).backups(newBackups).build();
+    }
+
+    /** Also finds the key of the backups' runner, which {@code accessKeys} lacks. */
+    public @Nullable AccessKey findAccessKey(String id) {
+        AccessKey key = accessKeys.get(id);
+        return key != null ? key : backups.runner().findAccessKey(id);
     }
 
     private static <V> SortedMap<String, V> copyWith(SortedMap<String, V> source, String key, V value) {

@@ -101,7 +101,9 @@ public final class ClusterMapCodec {
                 encodeSection(map.streams()::writeTo),
                 encodeSection(map.versions()::writeTo),
                 encodeSection(map.settings()::writeTo),
-                encodeSection(map.tableEvents()::writeTo)));
+                encodeSection(map.tableEvents()::writeTo),
+                encodeSection(map.versions().isVersion6Active() ? map.backups()::writeRecords : _ -> {}),
+                encodeSection(map.versions().isVersion6Active() ? map.backups().runner()::writeTo : _ -> {})));
     }
 
     /** Omits the compressed replicas, which moves enlarge, and the executed calls and table deletions, which have their own bounds. */
@@ -157,7 +159,8 @@ public final class ClusterMapCodec {
                 formatVersion < 4 ? Streams.NONE : Streams.readFrom(reader),
                 readVersions(reader, formatVersion),
                 formatVersion < 4 ? ClusterSettings.NONE : ClusterSettings.readFrom(reader),
-                formatVersion < 5 ? TableEvents.NONE : TableEvents.readFrom(reader));
+                formatVersion < 5 ? TableEvents.NONE : TableEvents.readFrom(reader),
+                formatVersion < 6 ? Backups.NONE : Backups.readFrom(reader));
     }
 
     /** No node of this release connects to one below cluster version 5, so a map of an earlier format activates that version. */

@@ -78,6 +78,9 @@ public sealed interface MapCommand {
 
     record PublishTables(List<TablePublication> publications) implements MapCommand {}
 
+    /** It needs cluster version 6. */
+    record ChangeBackups(BackupCommand change) implements MapCommand {}
+
     record AddAccessKey(AccessKey accessKey) implements MapCommand {}
 
     record RevokeAccessKey(String id) implements MapCommand {}

@@ -53,7 +53,8 @@ public final class MapCommandCodec {
         REOPEN_SPLITS,
         RECORD_STREAM_EXPIRY,
         RECORD_REFUSAL,
-        START_STREAM_SEGMENT
+        START_STREAM_SEGMENT,
+        CHANGE_BACKUPS
     }
 
     private static final int SPLIT_FORMAT_VERSION = 5;
@@ -185,6 +186,10 @@ public final class MapCommandCodec {
                 writeEnum(writer, update.action());
                 update.status().writeTo(writer);
             }
+            case MapCommand.ChangeBackups(BackupCommand change) -> {
+                writeEnum(writer, CommandType.CHANGE_BACKUPS);
+                change.writeTo(writer);
+            }
             case MapCommand.AddAccessKey add -> {
                 writeEnum(writer, CommandType.ADD_ACCESS_KEY);
                 ClusterMapCodec.writeAccessKey(writer, add.accessKey());
@@ -281,6 +286,7 @@ public final class MapCommandCodec {
             case UPDATE_ARCHIVE ->
                 new MapCommand.UpdateArchive(
                         reader.readEnum(MapCommand.ArchiveAction.values()), ArchiveStatus.readFrom(reader));
+            case CHANGE_BACKUPS -> new MapCommand.ChangeBackups(BackupCommand.readFrom(reader));
             case ADD_ACCESS_KEY -> new MapCommand.AddAccessKey(ClusterMapCodec.readAccessKey(reader));
             case REVOKE_ACCESS_KEY -> new MapCommand.RevokeAccessKey(readString(reader));
             case RECORD_KEY_USE -> new MapCommand.RecordKeyUse(readString(reader), reader.readLong());

@@ -3,6 +3,7 @@ package wold.placement;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import wold.catalog.ArchiveChanges;
+import wold.catalog.BackupChanges;
 import wold.catalog.CatalogChanges;
 import wold.catalog.GlobalIndexChanges;
 import wold.catalog.StreamChanges;
@@ -41,8 +42,11 @@ record MapCommandExecutor(
             case MapCommand.CompletePurge complete ->
                 Outcome.accept(map.withDeletedTables(map.deletedTables().withoutTable(complete.tableId())));
             case MapCommand.UpdateArchive update ->
-                ArchiveChanges.updateArchive(map, update, context.loop().clock().getWallMillis());
+                ArchiveChanges.updateArchive(
+                        map, update, request.requester(), context.loop().clock().getWallMillis());
 
+            case MapCommand.ChangeBackups backups ->
+                BackupChanges.executeCommand(map, backups.change(), request.requester());
             case MapCommand.RebuildIndexes rebuild ->
                 Outcome.accept(GlobalIndexChanges.rebuildIndexes(map, rebuild.generation()));
             case MapCommand.PublishTables publish -> catalog.renameTables(map, publish.publications());

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import wold.gateway.api.OperationNames;
 import wold.metadata.AccessKey;
+import wold.metadata.rights.Right;
 import wold.metadata.rights.Rights;
 import wold.transaction.protocol.Reason;
 import wold.transaction.protocol.Result;
@@ -25,7 +26,7 @@ class AccessRightsTest {
     private static final String DENIED = "AccessDeniedException";
     private static final String ARN_PREFIX = "arn:aws:dynamodb:wold-1:000000000000:table/";
     private static final String TABLE_RIGHTS =
-            "get query scan stream put update delete condition-check backup manage-tables";
+            "get query scan stream put update delete condition-check backup manage-tables update-continuous-backups create-backup delete-backup restore-backup restore-to-time export-table import-table";
 
     /** More than a loop needs to learn a request's pattern. */
     private static final int REPEAT_COUNT = 200;
@@ -65,6 +66,22 @@ class AccessRightsTest {
             UpdateTimeToLive | manage-tables | {@NAME,'TimeToLiveSpecification':{'Enabled':true,'AttributeName':'t'}}
             PublishTables | manage-tables | {'Tables':[{'StagingTableName':'merchants',@NAME}]}
             ResetDateFloor | manage-cluster | {}
+            UpdateContinuousBackups | update-continuous-backups | {@NAME,'PointInTimeRecoverySpecification':{'PointInTimeRecoveryEnabled':true}}
+            CreateBackup | create-backup | {@NAME,'BackupName':'first'}
+            DescribeBackup | * | {'BackupArn':'@ARN/backup/1'}
+            ListBackups | * | {@NAME}
+            DeleteBackup | delete-backup | {'BackupArn':'@ARN/backup/1'}
+            RestoreTableFromBackup | restore-backup | {'BackupArn':'@ARN/backup/1','TargetTableName':'merchants'}
+            RestoreTableToPointInTime | restore-to-time | {'SourceTableName':'@T','TargetTableName':'merchants','UseLatestRestorableTime':true}
+            ExportTableToPointInTime | export-table | {'TableArn':'@ARN','S3Bucket':'bucket'}
+            DescribeExport | * | {'ExportArn':'@ARN/export/1'}
+            ListExports | * | {'TableArn':'@ARN'}
+            ImportTable | import-table | {'TableCreationParameters':{@NAME}}
+            DescribeImport | * | {'ImportArn':'@ARN/import/1'}
+            ListImports | * | {'TableArn':'@ARN'}
+            ConfigureBackups | manage-cluster | {}
+            DescribeBackupJobs | manage-cluster | {}
+            UpdateBackupRunner | manage-cluster | {}
             FenceTimestamps | backup | {}
             DescribeArchive | backup | {'Unknown':1}
             UpdateArchive | backup | {}
@@ -87,6 +104,27 @@ class AccessRightsTest {
 
     static Stream<Decision> listTableDecisions() {
         return listDecisions().filter(decision -> decision.body().contains("@"));
+    }
+
+    @Test
+    void letsOnlyAKeyThatMayReadBackupsChooseTheirDestination() {
+        String body =
+                "{'Destination':'d','S3Endpoint':'','S3Region':'','IsEncrypted':false,'Buckets':[],'NodeNames':[],"
+                        + "'WorkDirectory':'','BaseIntervalSeconds':0,'MaxMibPerSecond':-1,'SkipsTokenWait':false}";
+        useKey("admin");
+        assertThat(isDenied("ConfigureBackups", body)).isTrue();
+        useKey("admin backup");
+        assertThat(isDenied("ConfigureBackups", body)).isFalse();
+    }
+
+    @Test
+    void grantsTheRightsOfBackupJobsToTheGroupAllOfEarlierReleases() {
+        int earlierMask = (1 << Right.UPDATE_CONTINUOUS_BACKUPS.ordinal()) - 1;
+
+        assertThat(new Rights(earlierMask, Set.of()).coversRights(Rights.ALL)).isTrue();
+        assertThat(Rights.parseNames(List.of("admin", "read", "backup"), Set.of())
+                        .hasRight(Right.EXPORT_TABLE))
+                .isFalse();
     }
 
     @Test

@@ -13,6 +13,8 @@ import wold.item.KeyLayout;
 import wold.item.StreamView;
 import wold.item.TableDefinition;
 import wold.metadata.AccessKey;
+import wold.metadata.BackupCommand;
+import wold.metadata.Backups;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapCommand;
 import wold.metadata.MapStatus;
@@ -22,6 +24,8 @@ import wold.metadata.TableDeletions;
 import wold.metadata.TableEvents;
 import wold.metadata.TablePublication;
 import wold.metadata.TableUpdate;
+import wold.routing.Topologies;
+import wold.routing.Topology;
 
 /** A catalog whose cache follows its stored state only at a refresh or at a change through this instance. */
 final class InMemoryCatalog implements Catalog {
@@ -231,6 +235,21 @@ final class InMemoryCatalog implements Catalog {
 
     @Override
     public void updateArchive(MapCommand.UpdateArchive command, Consumer<MapStatus> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Backups getBackups() {
+        return Backups.NONE;
+    }
+
+    @Override
+    public Topology getTopology() {
+        return Topology.createBootstrap(Topologies.createMembers(1), 1, 3);
+    }
+
+    @Override
+    public void changeBackups(BackupCommand change, Consumer<MapStatus> callback) {
         throw new UnsupportedOperationException();
     }
 

@@ -73,6 +73,17 @@ class MapCommandCodecTest {
                 new MapCommand.UpdateArchive(
                         MapCommand.ArchiveAction.REPORT,
                         new ArchiveStatus("id", 1, 2, 3, 4, List.of(new ArchiveStatus.Window(-5, 6)))),
+                new MapCommand.ChangeBackups(new BackupCommand.Configure(new BackupConfiguration(
+                        "s3://a", "b", "c", true, List.of("d"), List.of("e"), "f", 1, 2, false))),
+                new MapCommand.ChangeBackups(new BackupCommand.UpdateRecovery(new Backups.Recovery(1, 2, 3))),
+                new MapCommand.ChangeBackups(new BackupCommand.DeleteJob("id")),
+                new MapCommand.ChangeBackups(new BackupCommand.ClaimRunner(1, 2, 3, "secret")),
+                new MapCommand.ChangeBackups(new BackupCommand.ReportRunner("failure")),
+                new MapCommand.ChangeBackups(new BackupCommand.UpdateJob(
+                        "id",
+                        BackupJob.State.RUNNING,
+                        BackupJob.State.FAILED,
+                        new BackupJob.Progress(1, 2, 3, 4, 5, "a", "b"))),
                 new MapCommand.AddAccessKey(key),
                 new MapCommand.RevokeAccessKey("id"),
                 new MapCommand.RecordKeyUse("id", 7),

@@ -26,6 +26,7 @@ import wold.tools.command.TableCommand;
 import wold.tools.command.TransactionCommand;
 import wold.tools.encryption.EncryptionCommand;
 import wold.tools.encryption.PurgeCommand;
+import wold.tools.runner.BackupsCommand;
 import wold.tools.trace.TraceCommand;
 
 /** The command line. The {@code wold} script chooses the JVM, and handles the commands that the footer lists. */
@@ -50,6 +51,7 @@ public final class Main {
             DeployCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            BackupsCommand.class,
             BenchCommand.class,
             StatusPageCommand.class,
             TraceCommand.class,
@@ -114,7 +116,7 @@ public final class Main {
             throws Exception {
         String message = switch (exception) {
             case CommandException _, StartupException _ -> exception.getMessage();
-            case UncheckedIOException _ -> exception.getMessage() + ": " + exception.getCause();
+            case UncheckedIOException _ -> CommandException.describeFailure(exception);
             default -> throw exception;
         };
         command.getErr().println("wold: " + message);

@@ -40,6 +40,17 @@ public enum ApiError {
     EXPIRED_ITERATOR(400, Namespace.DYNAMODB + "ExpiredIteratorException", "message"),
     TRIMMED_DATA_ACCESS(400, Namespace.DYNAMODB + "TrimmedDataAccessException", "message"),
     THROTTLING(400, Namespace.DYNAMODB + "ThrottlingException", "message"),
+    BACKUP_NOT_FOUND(400, Namespace.DYNAMODB + "BackupNotFoundException", "message"),
+    BACKUP_IN_USE(400, Namespace.DYNAMODB + "BackupInUseException", "message"),
+    TABLE_ALREADY_EXISTS(400, Namespace.DYNAMODB + "TableAlreadyExistsException", "message"),
+    TABLE_IN_USE(400, Namespace.DYNAMODB + "TableInUseException", "message"),
+    RECOVERY_UNAVAILABLE(400, Namespace.DYNAMODB + "PointInTimeRecoveryUnavailableException", "message"),
+    INVALID_RESTORE_TIME(400, Namespace.DYNAMODB + "InvalidRestoreTimeException", "message"),
+    INVALID_EXPORT_TIME(400, Namespace.DYNAMODB + "InvalidExportTimeException", "message"),
+    EXPORT_NOT_FOUND(400, Namespace.DYNAMODB + "ExportNotFoundException", "message"),
+    EXPORT_CONFLICT(400, Namespace.DYNAMODB + "ExportConflictException", "message"),
+    IMPORT_NOT_FOUND(400, Namespace.DYNAMODB + "ImportNotFoundException", "message"),
+    IMPORT_CONFLICT(400, Namespace.DYNAMODB + "ImportConflictException", "message"),
     INTERNAL(500, Namespace.DYNAMODB + "InternalServerError", "message"),
     UNAVAILABLE(503, Namespace.DYNAMODB + "ServiceUnavailable", "message");
 

@@ -5,6 +5,12 @@ import java.util.List;
 import java.util.function.Function;
 import wold.gateway.api.admin.AccessKeyRequests;
 import wold.gateway.api.admin.ResetDateFloorRequest;
+import wold.gateway.api.backup.BackupRequests;
+import wold.gateway.api.backup.ContinuousBackupsRequests;
+import wold.gateway.api.backup.ExportRequests;
+import wold.gateway.api.backup.ImportRequests;
+import wold.gateway.api.backup.RestoreRequests;
+import wold.gateway.api.backup.RunnerRequests;
 import wold.gateway.api.item.BatchGetRequest;
 import wold.gateway.api.item.BatchWriteRequest;
 import wold.gateway.api.item.GetRequests;
@@ -19,7 +25,6 @@ import wold.gateway.api.stream.GetRecordsRequest;
 import wold.gateway.api.stream.GetShardIteratorRequest;
 import wold.gateway.api.stream.ListStreamsRequest;
 import wold.gateway.api.stream.UpdateStreamRetentionRequest;
-import wold.gateway.api.table.ContinuousBackupsRequests;
 import wold.gateway.api.table.CreateTableRequest;
 import wold.gateway.api.table.DeletedTableRequests;
 import wold.gateway.api.table.PublishTablesRequest;
@@ -151,6 +156,47 @@ record ApiOperation(String name, Access access, Rights sufficientRights, Functio
                         Access.READ_TABLES,
                         TABLE_RIGHTS,
                         ContinuousBackupsRequests::prepareDescribe),
+                new ApiOperation(
+                        "UpdateContinuousBackups",
+                        Access.ADMINISTER,
+                        Right.UPDATE_CONTINUOUS_BACKUPS,
+                        ContinuousBackupsRequests::prepareUpdate),
+                new ApiOperation("CreateBackup", Access.ADMINISTER, Right.CREATE_BACKUP, BackupRequests::prepareCreate),
+                new ApiOperation("DescribeBackup", Access.READ_TABLES, TABLE_RIGHTS, BackupRequests::prepareDescribe),
+                new ApiOperation("ListBackups", Access.READ_TABLES, TABLE_RIGHTS, BackupRequests::prepareList),
+                new ApiOperation("DeleteBackup", Access.ADMINISTER, Right.DELETE_BACKUP, BackupRequests::prepareDelete),
+                new ApiOperation(
+                        "RestoreTableFromBackup",
+                        Access.ADMINISTER,
+                        Right.RESTORE_BACKUP,
+                        RestoreRequests::prepareFromBackup),
+                new ApiOperation(
+                        "RestoreTableToPointInTime",
+                        Access.ADMINISTER,
+                        Right.RESTORE_TO_TIME,
+                        RestoreRequests::prepareToPointInTime),
+                new ApiOperation(
+                        "ExportTableToPointInTime",
+                        Access.ADMINISTER,
+                        Right.EXPORT_TABLE,
+                        ExportRequests::prepareExport),
+                new ApiOperation("DescribeExport", Access.READ_TABLES, TABLE_RIGHTS, ExportRequests::prepareDescribe),
+                new ApiOperation("ListExports", Access.READ_TABLES, TABLE_RIGHTS, ExportRequests::prepareList),
+                new ApiOperation("ImportTable", Access.ADMINISTER, Right.IMPORT_TABLE, ImportRequests::prepareImport),
+                new ApiOperation("DescribeImport", Access.READ_TABLES, TABLE_RIGHTS, ImportRequests::prepareDescribe),
+                new ApiOperation("ListImports", Access.READ_TABLES, TABLE_RIGHTS, ImportRequests::prepareList),
+                new ApiOperation(
+                        "ConfigureBackups", Access.ADMINISTER, Right.MANAGE_CLUSTER, RunnerRequests::prepareConfigure),
+                new ApiOperation(
+                        "DescribeBackupJobs",
+                        Access.READ_TABLES,
+                        Right.MANAGE_CLUSTER,
+                        RunnerRequests::prepareDescribe),
+                new ApiOperation(
+                        "UpdateBackupRunner",
+                        Access.CHANGE_ARCHIVE,
+                        Right.MANAGE_CLUSTER,
+                        RunnerRequests::prepareUpdate),
                 new ApiOperation("FenceTimestamps", Access.BACK_UP, Right.BACKUP, ArchiveRequests::prepareFence),
                 new ApiOperation("DescribeArchive", Access.BACK_UP, Right.BACKUP, ArchiveRequests::prepareDescribe),
                 new ApiOperation("UpdateArchive", Access.CHANGE_ARCHIVE, Right.BACKUP, ArchiveRequests::prepareUpdate),

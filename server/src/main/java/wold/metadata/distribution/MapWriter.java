@@ -199,7 +199,7 @@ public final class MapWriter {
         }
         if (!requester
                 .accessKey()
-                .isSameKey(map.accessKeys().get(requester.accessKey().id()))) {
+                .isSameKey(map.findAccessKey(requester.accessKey().id()))) {
             return createEvaluation(request, new MapChange.Outcome(map, MapStatus.UNAUTHORIZED));
         }
         MapChange.Outcome outcome = budget.limitGrowth(map, update.change().applyTo(map));

@@ -19,7 +19,14 @@ public enum Right {
     MONITOR(false),
     MANAGE_TABLES(true),
     MANAGE_KEYS(false),
-    MANAGE_CLUSTER(false);
+    MANAGE_CLUSTER(false),
+    UPDATE_CONTINUOUS_BACKUPS(true),
+    CREATE_BACKUP(true),
+    DELETE_BACKUP(true),
+    RESTORE_BACKUP(true),
+    RESTORE_TO_TIME(true),
+    EXPORT_TABLE(true),
+    IMPORT_TABLE(true);
 
     private final boolean namesTables;
 

@@ -2,6 +2,7 @@ package wold.metadata.rights;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +28,13 @@ public record Rights(int mask, Set<String> tableNames) {
 
     /** Distinguishes a key that names the right backup from the two masks above. Release 0.5.0 keeps and ignores this bit. */
     private static final int EXPLICIT_BACKUP_FLAG = 1 << 30;
+
+    /** The group all of releases through 0.5.0 has these on its tables. Such a key also gets {@link #JOB_MASK}, which it could not name. */
+    private static final int LEGACY_TABLE_ALL_MASK =
+            LEGACY_TABLE_READ_MASK | WRITE_MASK | createMask(Right.MANAGE_TABLES);
+
+    private static final int JOB_MASK = createMask(
+            EnumSet.range(Right.UPDATE_CONTINUOUS_BACKUPS, Right.IMPORT_TABLE).toArray(Right[]::new));
 
     /** None of its rights changes anything. A backup holds the only snapshot, and can stop another backup. */
     public static final Rights READ = new Rights(ITEM_READ_MASK | createMask(Right.MONITOR), Set.of());
@@ -116,7 +124,8 @@ public record Rights(int mask, Set<String> tableNames) {
     }
 
     private int getGrantedMask() {
-        return mask & ~(isLegacyReadMask(mask) ? 1 << Right.BACKUP.ordinal() : EXPLICIT_BACKUP_FLAG);
+        int impliedMask = (mask & LEGACY_TABLE_ALL_MASK) == LEGACY_TABLE_ALL_MASK ? JOB_MASK : 0;
+        return (mask | impliedMask) & ~(isLegacyReadMask(mask) ? 1 << Right.BACKUP.ordinal() : EXPLICIT_BACKUP_FLAG);
     }
 
     private static boolean isLegacyReadMask(int mask) {

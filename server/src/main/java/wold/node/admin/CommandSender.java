@@ -6,16 +6,16 @@ import wold.node.Node;
 import wold.node.NodeLoop;
 
 /** Sends a node's own map commands from a thread beside the loops, one at a time. */
-final class CommandSender {
+public final class CommandSender {
     private final NodeLoop loop;
     private final AtomicBoolean isSending = new AtomicBoolean();
 
-    CommandSender(Node node) {
+    public CommandSender(Node node) {
         loop = node.getLoop(0);
     }
 
     /** The caller repeats {@code command} until the map shows its effect. */
-    void sendUnlessBusy(MapCommand command) {
+    public void sendUnlessBusy(MapCommand command) {
         if (isSending.compareAndSet(false, true)) {
             loop.getContext()
                     .executor()

@@ -20,6 +20,7 @@ import org.HdrHistogram.Histogram;
 import wold.gateway.GatewayStatistics;
 import wold.gateway.http.Response;
 import wold.node.NodeStatus;
+import wold.node.backup.BackupReport;
 import wold.node.tls.CertificateStatus;
 import wold.raft.RaftStatistics;
 import wold.runtime.LoopStorage;
@@ -51,6 +52,7 @@ public final class Metrics {
         scrape.addReplicationMetrics(snapshot);
         scrape.addStorageMetrics(snapshot);
         scrape.addProcessMetrics(snapshot);
+        scrape.addBackupMetrics(BackupReport.createFrom(snapshot.status().map(), System.currentTimeMillis()));
         if (snapshot.certificate() != null) {
             scrape.addCertificateMetrics(snapshot.certificate());
         }
@@ -291,6 +293,29 @@ public final class Metrics {
                 "peer_malformed_messages",
                 "Peer messages that could not be decoded",
                 transport.malformedMessages().sum());
+    }
+
+    private void addBackupMetrics(BackupReport report) {
+        addGauge(
+                "backup_lag_seconds",
+                "Age of the latest restorable time, or 0 without a continuous backup",
+                report.lagMillis() == null ? 0 : report.lagMillis() / 1000.0);
+        addGauge(
+                "backup_failing",
+                "1 if the runner of the cluster's backups reports a failure",
+                report.failure().isEmpty() ? 0 : 1);
+        addGauge(
+                "backup_unrestorable_tables",
+                "Tables with point-in-time recovery that no base covers yet",
+                report.unrestorableTableCount());
+        addGauge(
+                "backup_unfinished_jobs",
+                "Backups, restores, exports and imports in progress",
+                report.unfinishedJobCount());
+        addGauge(
+                "backup_last_job_failure_timestamp_seconds",
+                "When the last of those failed, or 0",
+                report.lastJobFailureMillis() / 1000);
     }
 
     private void addCertificateMetrics(CertificateStatus certificate) {

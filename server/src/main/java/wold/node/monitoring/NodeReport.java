@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.AccessKey;
 import wold.node.NodeStatus;
+import wold.node.backup.BackupReport;
 import wold.node.tls.CertificateStatus;
 import wold.raft.ReplicaStatus;
 import wold.runtime.LoopStorage;
@@ -24,6 +25,7 @@ import wold.transaction.support.TransactionStatistics;
  * @param retransmissionRateByPeer by node name, for the links to other sites that lose packets; null before release 0.4.0
  * @param slowdown null before release 0.4.0
  * @param certificate null without TLS
+ * @param backups null before release 0.6.0
  */
 public record NodeReport(
         int id,
@@ -50,7 +52,8 @@ public record NodeReport(
         List<ContendedKey> contendedKeys,
         @Nullable Map<String, Double> retransmissionRateByPeer,
         @Nullable Slowdown slowdown,
-        @Nullable CertificateStatus certificate) {
+        @Nullable CertificateStatus certificate,
+        @Nullable BackupReport backups) {
 
     public static final String SHUTTING_DOWN = "shutting down";
     public static final String LOST_DISKS_ADVICE =
@@ -101,7 +104,8 @@ public record NodeReport(
                 listContendedKeys(status, caller),
                 snapshot.retransmissionRateByPeer(),
                 snapshot.slowdown(),
-                snapshot.certificate());
+                snapshot.certificate(),
+                BackupReport.createFrom(status.map(), System.currentTimeMillis()));
     }
 
     private static List<ContendedKey> listContendedKeys(NodeStatus status, AccessKey caller) {

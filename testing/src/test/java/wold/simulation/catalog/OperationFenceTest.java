@@ -203,9 +203,23 @@ class OperationFenceTest {
         ListTagsOfResource {'ResourceArn':%2$s}
         TagResource {'ResourceArn':%2$s,'Tags':[{'Key':'a','Value':'b'}]}
         UntagResource {'ResourceArn':%2$s,'TagKeys':['a']}
+        UpdateContinuousBackups {'TableName':'orders','PointInTimeRecoverySpecification':{'PointInTimeRecoveryEnabled':true}}
+        CreateBackup {'TableName':'orders','BackupName':'first'}
+        DescribeBackup {'BackupArn':'%4$s/backup/1'}
+        DeleteBackup {'BackupArn':'%4$s/backup/1'}
+        ListBackups {'TableName':'orders'}
+        RestoreTableFromBackup {'BackupArn':'%4$s/backup/1','TargetTableName':'other'}
+        RestoreTableToPointInTime {'SourceTableName':'orders','TargetTableName':'other','UseLatestRestorableTime':true}
+        ExportTableToPointInTime {'TableArn':%2$s,'S3Bucket':'bucket'}
+        DescribeExport {'ExportArn':'%4$s/export/1'}
+        ListExports {'TableArn':%2$s}
+        ImportTable {'TableCreationParameters':{'TableName':'orders'}}
+        DescribeImport {'ImportArn':'%4$s/import/1'}
+        ListImports {'TableArn':%2$s}
+        DescribeBackupJobs {'UnfinishedOnly':false}
         ReadSnapshot {'Epoch':1,'TableName':'orders','Shard':0}
         DescribeStream {'StreamArn':'%3$s'}
-        """.formatted(tableId, arn, streamArn)
+        """.formatted(tableId, arn, streamArn, arn.replace("'", ""))
                 .lines()
                 .map(line -> line.split(" ", 2))
                 .forEach(fields -> bodyByOperation.put(fields[0], fields[1]));

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wold.node.backup.BackupReport;
 import wold.node.monitoring.ClusterReport;
 import wold.node.monitoring.NodeReport;
 import wold.node.monitoring.NodeVersions;
@@ -153,6 +154,13 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
 
     public List<NodeReport> listReports() {
         return nodes.stream().map(NodeView::report).filter(Objects::nonNull).toList();
+    }
+
+    /** Returns the report of the node with the newest map. */
+    public Optional<BackupReport> findBackupReport() {
+        return listReports().stream()
+                .max(Comparator.comparingLong(NodeReport::mapVersion))
+                .map(NodeReport::backups);
     }
 
     /** Returns whether every shard has a serving leader. */
@@ -315,6 +323,9 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         new ClusterUpgrade(this)
                 .describeVersion()
                 .ifPresent(line -> text.append('\n').append(line));
+        findBackupReport()
+                .ifPresent(report ->
+                        report.formatLines().forEach(line -> text.append('\n').append(line)));
         listProblems().forEach(line -> text.append('\n').append(line));
         return text.toString();
     }

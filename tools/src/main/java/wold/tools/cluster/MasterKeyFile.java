@@ -22,8 +22,12 @@ public final class MasterKeyFile {
             oldText = PrivateFiles.readText(file);
         }
         MasterKey key = MasterKey.generateKey(new SecureRandom());
-        PrivateFiles.replaceSecret(file, key.formatSecret() + " # id " + key.getId() + "\n" + oldText);
+        PrivateFiles.replaceSecret(file, formatKey(key) + oldText);
         return key;
+    }
+
+    public static String formatKey(MasterKey key) {
+        return key.formatSecret() + " # id " + key.getId() + "\n";
     }
 
     /** Adds {@code master_key_file}, beside the {@code cluster_file} of a node's {@code settings}, if the cluster has a key. */

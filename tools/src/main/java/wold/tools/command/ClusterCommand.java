@@ -2,6 +2,7 @@ package wold.tools.command;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import wold.node.backup.BackupReport;
 import wold.tools.cluster.AdminClient;
 import wold.tools.cluster.ClusterBootstrap;
 import wold.tools.cluster.ClusterDirectory;
@@ -90,7 +92,10 @@ public final class ClusterCommand {
             if (!isolatedNames.isEmpty()) {
                 System.out.println("Isolated: " + String.join(", ", isolatedNames));
             }
-            List<String> degradedNames = status.listDegradedNodes();
+            List<String> degradedNames = new ArrayList<>(status.listDegradedNodes());
+            if (status.findBackupReport().filter(BackupReport::needsOperator).isPresent()) {
+                degradedNames.add("backups");
+            }
             if (!degradedNames.isEmpty()) {
                 System.out.println("Degraded: " + String.join(", ", degradedNames));
             }

@@ -102,6 +102,14 @@ public final class CreateTableRequest implements Runnable {
         return name;
     }
 
+    TableDefinition getDefinition() {
+        return definition;
+    }
+
+    boolean hasStream() {
+        return stream != null && stream.view() != null;
+    }
+
     @Override
     public void run() {
         TableDefinition[] createdTable = new TableDefinition[1];

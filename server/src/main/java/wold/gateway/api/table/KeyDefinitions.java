@@ -124,6 +124,12 @@ final class KeyDefinitions {
         json.writeEndArray();
     }
 
+    static List<Attribute<KeyType>> listTypes(TableDefinition table) {
+        return listAllKeys(table).stream()
+                .map(key -> new Attribute<>(key.name(), key.type()))
+                .toList();
+    }
+
     private static List<KeyAttribute> listAllKeys(TableDefinition table) {
         return Stream.concat(
                         table.listKeys().stream(), table.indexes().stream().flatMap(index -> index.listKeys().stream()))

@@ -30,10 +30,13 @@ public final class TableDescriptions {
         BigDecimal creationSeconds = BigDecimal.valueOf(table.creationMillis(), 3);
         json.writeStringProperty("TableName", table.name())
                 .writeNumberProperty("CreationDateTime", creationSeconds)
-                .writeStringProperty("TableId", table.computeUuid().toString())
                 .writeBooleanProperty("DeletionProtectionEnabled", table.deletionProtected())
                 .writeStringProperty("ConflictMode", table.conflictMode().name())
                 .writeNumberProperty("SettingsVersion", table.history().settingsVersion());
+        // The target of a restore gets its id later.
+        if (table.id() != 0) {
+            json.writeStringProperty("TableId", table.computeUuid().toString());
+        }
         KeyDefinitions.writeRoles(json, table.listKeys(), 1);
         KeyDefinitions.writeTypes(json, table);
         IndexSpecification.writeIndexes(json, table, tableArn, sizesByKeySpace);

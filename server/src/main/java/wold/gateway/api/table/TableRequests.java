@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wold.catalog.Catalog;
 import wold.gateway.api.ApiError;
@@ -25,6 +26,8 @@ import wold.item.IndexStatus;
 import wold.item.StreamDefinition;
 import wold.item.TableDefinition;
 import wold.item.ValidationException;
+import wold.metadata.BackupCommand;
+import wold.metadata.BackupJob;
 import wold.metadata.DeletedTables;
 import wold.metadata.MapStatus;
 import wold.metadata.TableUpdate;
@@ -47,12 +50,26 @@ public final class TableRequests {
                 // Overlaps the sample's round trip with that of the catalog's refresh.
                 sizes.estimateSizes(cachedTable, _ -> {});
             }
-            readTable(
-                    call,
-                    name,
-                    table ->
-                            sizes.estimateSizes(table, estimates -> respondWithTable(call, "Table", table, estimates)));
+            call.refreshCatalog(() -> findRestore(call, name)
+                    .ifPresentOrElse(
+                            job -> JobTables.respondWithTarget(call, "Table", job),
+                            () -> passCachedTable(
+                                    call,
+                                    name,
+                                    table -> sizes.estimateSizes(
+                                            table, estimates -> respondWithTable(call, "Table", table, estimates)))));
         };
+    }
+
+    /** Returns the restore or import for which the missing table {@code name} is reserved. The runner sees only real tables. */
+    private static Optional<BackupJob> findRestore(Call call, String name) {
+        Catalog catalog = call.getContext().catalog();
+        return catalog.getBackups()
+                .findReservation(name)
+                .filter(_ -> catalog.getTable(name) == null
+                        && !call.getAccessKey()
+                                .id()
+                                .equals(catalog.getBackups().runner().getKeyId()));
     }
 
     public static Runnable prepareList(Call call) {
@@ -83,8 +100,14 @@ public final class TableRequests {
     private static Runnable createListTask(Call call, String startName, int limit) {
         Catalog catalog = call.getContext().catalog();
         return () -> call.refreshCatalog(() -> call.respondWithObject(json -> {
-            List<String> names = catalog.getTables().stream()
+            List<String> names = Stream.concat(
+                            catalog.getTables().stream(),
+                            catalog.getBackups().jobs().stream()
+                                    .filter(BackupJob::reservesName)
+                                    .map(BackupJob::table))
                     .map(TableDefinition::name)
+                    .sorted()
+                    .distinct()
                     .filter(name -> name.compareTo(startName) > 0)
                     .filter(call.getAccessKey().rights()::coversTable)
                     .toList();
@@ -193,6 +216,10 @@ public final class TableRequests {
 
     public static Runnable prepareDelete(Call call) {
         TableTarget target = TableTarget.readRequest(call);
+        BackupJob restore = findRestore(call, target.name()).orElse(null);
+        if (restore != null && target.tableId() == null) {
+            return () -> cancelRestore(call, restore);
+        }
         return () -> readTableToChange(
                 call,
                 target,
@@ -204,6 +231,16 @@ public final class TableRequests {
                     }
                 }),
                 tableId -> replayDeletion(call, target.name(), tableId));
+    }
+
+    private static void cancelRestore(Call call, BackupJob job) {
+        call.getCatalog().changeBackups(new BackupCommand.DeleteJob(job.id()), status -> {
+            if (status == MapStatus.OK) {
+                JobTables.respondWithTarget(call, "TableDescription", job.withState(BackupJob.State.DELETING));
+            } else {
+                respondWithFailure(call, status, job.table().name());
+            }
+        });
     }
 
     private static void respondWithDeletion(Call call, TableDefinition table) {

@@ -1,0 +1,49 @@
+# The cluster runs its own backups
+
+## Problem
+
+Point-in-time recovery was a client process that wrote to a directory. After its death, `cluster status` was healthy, the API said `ENABLED`, and no metric noticed. It fell behind at 150,000 purchases/s.
+OpenTofu's `point_in_time_recovery` failed, and tainted the table. [The manual](../docs/operators/cluster-backups.md) describes the result. The options that lost were rejected on paper, unless they have numbers.
+
+## Where the work runs
+
+| option | verdict |
+| --- | --- |
+| Each shard's follower uploads its own log | Scales by itself, but is a second backup beside the commands, with 1,024 files for each checkpoint, and S3 credentials and gzip on every node |
+| Threads of a node | The commands need up to 768 MiB of heap, and a node halts on `OutOfMemoryError`. Their collections would pause the loops |
+| **A child process of a node, which runs the commands' classes against the API** | One backup and one restore. It has its own heap and priority, and ends with the pipe to its node |
+
+**Who runs it.** The metadata leader is in the busiest site, and the failure detector's 300 ms would restart a base of hours for nothing. Instead the runner counts its reports in the cluster map, and a
+candidate claims the next epoch once the count stands still. That also covers a child that hangs, and one that gives up because its site cannot reach the bucket.
+
+**Each epoch has an access key.** The map's writer already refuses a revoked key, so an earlier runner can neither restart the stream, nor publish a table, nor finish a job. The key is not among the map's
+`accessKeys`, whose revocations are fenced at every shard and recorded in the witness. A stale gateway may still let it load a staging table, which is harmless.
+The publication of a table marks its job in the same change of the map. Otherwise a successor would restore a table again that its owner had deleted meanwhile.
+
+**The destination is in the map, and the secrets are in files.** With the destination in each node's file, two nodes could disagree, and a runner could not tell a new destination from an unmounted one.
+Keys in the map would pass through the audit log, and be lost with the cluster. The master key cannot serve, because its rotation would make old backups unreadable.
+
+**The archive has all tables, and recovery is a flag of each.** With a filter, enabling one table would need a new base, and the rule that a new table needs none would no longer hold.
+The cost is that a table without the flag is in the encrypted archive too.
+
+## An archive without a lock
+
+A bucket has no locks, and a paused process keeps that of a directory. An epoch in each file's name would not survive a rollback of the disks. So no rule depends on the epoch's value:
+
+| file | rule |
+| --- | --- |
+| Changes, bases, a backup's attempts, an export's data | Each attempt has random names |
+| `period.json`, `base.json`, an export's manifests | Created once: `If-None-Match`, or a hard link |
+| The index | An append compares the last line, and is conditional on the object. Each 256 KiB start another object; one for each checkpoint would be 57,600 a day |
+| `head.json` | A conditional update that never lowers it |
+| A period's number, and attempts to delete | Listed before a request with the epoch's key. Its success proves that no successor had started |
+
+A successor checks whether a base is due before its first append. Otherwise it could extend a period that its paused predecessor then continues in the next one, which would read as a gap.
+A command that writes to a directory keeps the lock and the names of 0.5.0, which can therefore continue its archive after a rollback.
+
+The SDK repeats a conditional write whose response is lost, and that retry fails its own condition. Each write therefore has an id in the object's metadata.
+
+## Reading the changes
+
+The archiver used `TransactionReader`, which sorts all records into transactions under one monitor. The merge of a restore needs no order, only that a checkpoint has exactly the records of its interval.
+`IntervalReader` delivers each page on the thread that fetched it, which also compresses it.
