@@ -75,6 +75,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [stable-leadership](stable-leadership.md): Timeouts and the site order adapt to slow machines.
 - [dead-node](dead-node.md): One dead leader node moves all leaders to the second site.
 - [leader-shedding](leader-shedding.md): A saturated node sheds leaders, and a lasting imbalance lowers its weight.
+- [leader-selection](leader-selection.md): Each leader compares its delay with what another voter would give. This replaces shedding, weights and the swap of sites.
 - [slow-leaders](slow-leaders.md): Any two sites commit, so a slow disk leaves the quorum.
 - [placement](placement.md): The cluster map is one item, and one controller repairs and rebalances.
 - [operation-speed](operation-speed.md): Why small scans, large writes and `DescribeTable` were slow.

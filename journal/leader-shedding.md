@@ -9,7 +9,7 @@ to the second site, and [was off](stable-leadership.md#leaving-a-slow-node) beca
 ## Shedding
 
 The map has one bit per shard that exchanges its first two sites. The controller sets the bits, because only it can compare nodes: a loop
-that decided by itself had already been tried and reverted. [docs/contributors/placement.md](../docs/contributors/placement.md#saturated-nodes) has the rules. Each
+that decided by itself had already been tried and reverted. [docs/contributors/placement.md](../docs/contributors/replication.md#who-may-lead) has the rules. Each
 came from a failure of a simpler one:
 
 | simpler rule | what happened | now |

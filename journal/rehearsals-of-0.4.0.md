@@ -60,7 +60,7 @@ So the steady state shows no regression that these runs could resolve.
 | The same, in a later run in which two other starved leaders shed too | 518,000, and 117,000 |
 | That run, with no shedding to the third site | 244,000, and 15,000 |
 
-With two live sites the starved node is in every quorum anyway, and the third site runs cold code with twice the replicas per node. So [a starved node's leaders no longer go there](../docs/contributors/placement.md#saturated-nodes).
+With two live sites the starved node is in every quorum anyway, and the third site runs cold code with twice the replicas per node. So [a starved node's leaders no longer go there](../docs/contributors/replication.md#who-may-lead).
 
 **Wrong guess: stripes make a failover slow.** The first cut cost 5.0 s of traffic, against 1.1 s for 0.3.0, and a link between the survivors queued 1.6 MB for 0.8 s while it dialed stripes.
 Four cuts that switched them on and off seemed to confirm that. Nine more did not. A temporary patch did the switching; the second run never shed leaders.

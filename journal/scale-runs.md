@@ -29,7 +29,7 @@ Percentiles are medians over intervals of 100 ms.
 - **The margin is small.** Successive five minutes had 99.79, 99.98, 99.98 and 99.89%. Nearly all late transactions are at hot merchants.
 - **After the site loss, every shard committed again within 1.2 s**, half of them within 0.7 s.
 - **A machine that loses two or three cores to its host costs 5 to 15% of the goodput** while it leads; it then
-  [sheds leaders](../docs/contributors/placement.md#saturated-nodes). In this run the worst leader lost 0.6 core on average.
+  [sheds leaders](../docs/contributors/replication.md#who-may-lead). In this run the worst leader lost 0.6 core on average.
 
 Fewer cores did not reach 99.9%, because a leader's tunnel saturates before Wold does:
 

@@ -85,7 +85,7 @@ class ArchitectureTest {
     void raftPackagesImportOnlyFromThoseBelow() {
         checkPackageOrder(
                 "wold.raft",
-                List.of("election", "recovery", "membership", "replication", "log"),
+                List.of("election", "recovery", "membership", "replication", "leadership", "log"),
                 Set.of("Recovery", "Follower", "Leader"));
         noClasses()
                 .that()

@@ -32,7 +32,6 @@ public final class AdmissionPolicy {
     private static final int HINT_STEPS_PER_REFUSED_SHARE = 30;
 
     private static final int AVERAGED_RESPONSE_COUNT = 512;
-    private static final int AVERAGED_ATTEMPT_COUNT = 128;
     private static final int SMALL_BUFFER_BYTES = 64 << 10;
     private static final int PAGE_RESERVE_BYTES = 128 << 10;
     private static final int MAX_UNAUTHENTICATED_WAITERS = 256;
@@ -51,7 +50,6 @@ public final class AdmissionPolicy {
 
     private boolean isStarvedFollower;
     private double refusedShare;
-    private double refusedFirstAttemptShare;
 
     public AdmissionPolicy(LoopContext context, NodeLevels levels) {
         this.context = context;
@@ -124,9 +122,6 @@ public final class AdmissionPolicy {
      * that of the most congested node, however many nodes a transaction has.
      */
     public @Nullable Refusal checkRank(boolean isRetry, int inFlightCount) {
-        if (!isRetry) {
-            refusedFirstAttemptShare -= refusedFirstAttemptShare / AVERAGED_ATTEMPT_COUNT;
-        }
         if (inFlightCount < MIN_IN_FLIGHT_COUNT) {
             return null;
         }
@@ -139,7 +134,7 @@ public final class AdmissionPolicy {
             // The leaders have capacity, so another gateway would serve the request in time.
             return countRefusal(Refusal.STARVED_GATEWAY);
         }
-        return isRefused ? refuseRank(rank) : null;
+        return isRefused ? countRefusal(Refusal.ADMISSION_LEVEL) : null;
     }
 
     /** Says whether this loop lacks a core, and leads no shard. */
@@ -158,12 +153,7 @@ public final class AdmissionPolicy {
 
     /** Compares the current request's rank with the {@link AdmissionLevel} of the leader of {@code shard}. */
     public @Nullable Refusal checkShard(int shard) {
-        return currentRank > levels.getShardLevel(shard) ? refuseRank(currentRank) : null;
-    }
-
-    /** Returns the share of this gateway's recent first attempts that no level has refused. */
-    public int getAdmittedPercent() {
-        return isShedding() ? (int) Math.round(100 * Math.max(0, 1 - refusedFirstAttemptShare)) : 100;
+        return refuseIf(currentRank > levels.getShardLevel(shard), Refusal.ADMISSION_LEVEL);
     }
 
     /** Operators' requests have no rank, so this bounds the memory and the scans of a loop's snapshot pages. */
@@ -297,13 +287,6 @@ public final class AdmissionPolicy {
             counts.put(refusal, refusalCounts[refusal.ordinal()]);
         }
         return counts;
-    }
-
-    private Refusal refuseRank(double rank) {
-        if (rank < MIN_RETRY_RANK) {
-            refusedFirstAttemptShare += 1.0 / AVERAGED_ATTEMPT_COUNT;
-        }
-        return countRefusal(Refusal.ADMISSION_LEVEL);
     }
 
     private @Nullable Refusal refuseIf(boolean isRefused, Refusal refusal) {

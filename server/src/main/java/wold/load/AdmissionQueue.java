@@ -194,13 +194,17 @@ public final class AdmissionQueue {
      * writes cost more than their estimate: on a slow machine, in uncompiled code, or with large items.
      */
     void adjustBudget(long lagNanos) {
-        double successShare = Math.max(0, 1 - (double) conflictCount.getSum() / (finishedCount.getSum() + 1));
         double targetNanos =
-                Math.max((double) CONTENDED_BUDGET_NANOS, MAX_BUDGET_NANOS * StrictMath.pow(successShare, 4));
+                Math.max((double) CONTENDED_BUDGET_NANOS, MAX_BUDGET_NANOS * StrictMath.pow(getSuccessShare(), 4));
         // One late tick is a pause, after which the backlog needs the full budget.
         long lastingLagNanos = Math.min(lagNanos, previousLagNanos);
         budgetNanos = (long) Math.ceil(targetNanos / (1 + lastingLagNanos / (2 * targetNanos)));
         previousLagNanos = lagNanos;
+    }
+
+    /** Returns the share of the recent writes that had no conflict. */
+    double getSuccessShare() {
+        return Math.max(0, 1 - (double) conflictCount.getSum() / (finishedCount.getSum() + 1));
     }
 
     /** Returns whether a backlog still counts as a burst, and not as an overload. */

@@ -69,6 +69,11 @@ public final class BackgroundQueue {
         return writeBytesPerSecond >= MIN_WRITE_BYTES_PER_SECOND;
     }
 
+    /** Returns whether the loop applies more than its shards' periodic entries and occasional writes. */
+    boolean hasSteadyWrites() {
+        return writeBytesPerSecond >= MIN_WRITE_BYTES_PER_SECOND / 4;
+    }
+
     /** {@code totalWrittenBytes} counts the entries that the loop has applied, and {@code delayNanos} is its queueing delay. */
     void tick(long totalWrittenBytes, long delayNanos) {
         long nowNanos = clock.getNanos();

@@ -1,5 +1,8 @@
 package wold.load;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import wold.runtime.ResourceMeter;
+import wold.runtime.LoopLoad;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.agrona.collections.LongHashSet;
@@ -19,14 +22,14 @@ public final class LoadControl {
     /** Bounds the effect of a single pause on the level. */
     private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-    /** Spans the gaps that refusals cause in a saturation. A longer hold would move leaders after the overload has ended. */
-    private static final long SATURATION_HOLD_NANOS = MILLISECONDS.toNanos(150);
+    /** A loop has requests until this long after the last one. */
+    private static final long REQUEST_VALIDITY_NANOS = MILLISECONDS.toNanos(500);
 
-    /** The request rate is the mean over this many intervals. */
-    private static final int RATE_INTERVAL_COUNT = 20;
+    /** The node counts as lagging until this long after its mean lag has exceeded {@link BackgroundQueue#MAX_DELAY_NANOS}. */
+    private static final long LAG_VALIDITY_NANOS = MILLISECONDS.toNanos(250);
 
-    /** A transfer of the leaders would delay more requests than a shorter backlog does. */
-    private static final int MIN_BACKLOG_REQUEST_COUNT = 8;
+    /** A loop that batches is over this utilization well below its capacity. */
+    private static final int MAX_LIGHT_LOAD_PERCENT = 80;
 
     private final LoopContext context;
     private final AdmissionLevel level;
@@ -40,13 +43,11 @@ public final class LoadControl {
     /** The gateway loops that have received the level in this interval. */
     private final LongHashSet informedGateways = new LongHashSet();
 
-    private final SlidingSum requestCount = new SlidingSum(RATE_INTERVAL_COUNT);
-    private final SlidingSum requestWindowNanos = new SlidingSum(RATE_INTERVAL_COUNT);
-    private boolean hasRequestBacklog;
+    private final LoadMeter loadMeter;
     private long intervalStartNanos;
-    private long undelayedNanos;
     private long nextLogNanos;
-    private boolean isSaturated;
+    private long requestExpiryNanos = Long.MIN_VALUE;
+    private long lagExpiryNanos = Long.MIN_VALUE;
 
     /** A write that has been queued for {@code maxWaitNanos} is refused. */
     public LoadControl(LoopContext context, AdmissionLevel level, NodeLevels levels, long maxWaitNanos) {
@@ -59,6 +60,7 @@ public final class LoadControl {
         backgroundQueue = new BackgroundQueue(context.clock(), policy);
         intervalStartNanos = context.clock().getNanos();
         nextLogNanos = intervalStartNanos;
+        loadMeter = new LoadMeter(intervalStartNanos);
     }
 
     public AdmissionQueue getQueue() {
@@ -87,22 +89,34 @@ public final class LoadControl {
         return lagMeter.getMeanNanos();
     }
 
-    /**
-     * Returns whether this loop's own CPU or disk delays new work, or has just done so and the node still refuses requests. It
-     * is also true for a moment after a pause, but not while the loop only waits for other nodes.
-     */
+    public void setResourceMeter(ResourceMeter meter) {
+        loadMeter.setResourceMeter(meter);
+    }
+
+    public LoopLoad getLoad() {
+        return loadMeter.getLoad();
+    }
+
+    /** Returns whether the loop's ticks have recently been late. */
+    public boolean isLagging() {
+        return intervalStartNanos < lagExpiryNanos;
+    }
+
+    /** Returns whether this loop's own CPU or disk delays new work. It is false while the loop only waits for other nodes. */
     public boolean isSaturated() {
-        return isSaturated;
+        return loadMeter.isDelayed();
     }
 
-    /** Counts a request that one of this loop's leaders has received. */
+    /** Returns whether this loop has capacity for background work. */
+    public boolean isLightlyLoaded() {
+        return !isSaturated()
+                && (getLoad().busyPercent() < MAX_LIGHT_LOAD_PERCENT
+                        || getMeanLagNanos() <= BackgroundQueue.MAX_DELAY_NANOS);
+    }
+
+    /** Records a request that one of this loop's leaders has received. */
     public void recordRequest() {
-        requestCount.addValue(1);
-    }
-
-    /** Returns whether the loop is saturated and requests wait for its leaders. Late ticks alone also saturate an idle loop. */
-    public boolean hasRequestBacklog() {
-        return hasRequestBacklog;
+        requestExpiryNanos = intervalStartNanos + REQUEST_VALIDITY_NANOS;
     }
 
     /** Returns whether the gateway loop that has just sent a request must be told {@link #getLevel}. */
@@ -126,6 +140,17 @@ public final class LoadControl {
         lagMeter.recordLag(lagNanos);
         queue.adjustBudget(lagNanos);
         long nowNanos = context.clock().getNanos();
+        if (loadMeter.recordTick(nowNanos, lagNanos)) {
+            loadMeter.takeSample(
+                    queue.hasRunnableWrites() ? queue.getDelayNanos() : 0,
+                    readDelayNanos,
+                    queue.getSuccessShare(),
+                    intervalStartNanos < requestExpiryNanos,
+                    backgroundQueue.hasSteadyWrites());
+        }
+        if (lagMeter.getMeanNanos() > BackgroundQueue.MAX_DELAY_NANOS) {
+            lagExpiryNanos = nowNanos + LAG_VALIDITY_NANOS;
+        }
         long elapsedNanos = Math.min(nowNanos - intervalStartNanos, MAX_INTERVAL_NANOS);
         if (elapsedNanos < INTERVAL_NANOS) {
             return;
@@ -148,15 +173,6 @@ public final class LoadControl {
                     queue.getDelayNanos() / 1_000_000,
                     queue.describeLimits());
         }
-        long ownDelayNanos = queue.hasRunnableWrites() ? delayNanos : inputDelayNanos;
-        boolean isDelayed = ownDelayNanos > AdmissionLevel.TARGET_DELAY_NANOS / 2;
-        undelayedNanos = isDelayed ? 0 : undelayedNanos + elapsedNanos;
-        isSaturated = isDelayed || (isSaturated && getLevel() < 1 && undelayedNanos < SATURATION_HOLD_NANOS);
-        requestWindowNanos.addValue(elapsedNanos);
-        // By Little's law, the mean number of waiting requests is their rate times their delay.
-        hasRequestBacklog = isDelayed
-                && requestCount.getSum() * ownDelayNanos >= MIN_BACKLOG_REQUEST_COUNT * requestWindowNanos.getSum();
-        requestCount.startInterval();
-        requestWindowNanos.startInterval();
     }
+
 }

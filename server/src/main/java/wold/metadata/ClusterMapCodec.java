@@ -3,7 +3,6 @@ package wold.metadata;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -36,6 +35,8 @@ import wold.routing.Topology;
 
 /** The one encoding of the map, for its item, its file and gossip. {@link MapSections} compresses it. */
 public final class ClusterMapCodec {
+    private static final int UNUSED_WEIGHT = 1000;
+
     /** Format 1 has no weights, one leader site and no shed shards. Format 2 has no  {@link ExecutedCalls} or {@link TableDeletions}. Format 3 ends with two varints, which are ignored. Format 4 adds the range table and the sites. Format 3 has no {@link DeletedTables}. From 4 on, the format is the active cluster version. */
     private static final int FORMAT_VERSION = 6;
 
@@ -210,7 +211,7 @@ public final class ClusterMapCodec {
     private static ByteWriter encodeNodeStates(Topology topology) {
         ByteWriter writer = new ByteWriter(0);
         topology.getNodes()
-                .forEach(node -> writer.writeByte(node.state().ordinal()).writeVarint(node.weight()));
+                .forEach(node -> writer.writeByte(node.state().ordinal()).writeVarint(UNUSED_WEIGHT));
         return writer;
     }
 
@@ -238,7 +239,7 @@ public final class ClusterMapCodec {
         writeList(writer, topology.getMoves(), ClusterMapCodec::writeMove);
         LeaderPlacement leaders = topology.getLeaderPlacement();
         writeList(writer, leaders.sites(), ClusterMapCodec::writeString);
-        writer.writeByte(leaders.siteCount()).writeBytes(leaders.shedShards().toByteArray());
+        writer.writeByte(leaders.siteCount()).writeBytes(new byte[0]);
 
         return writer;
     }
@@ -251,10 +252,10 @@ public final class ClusterMapCodec {
         NodeEntry.State[] states = NodeEntry.State.values();
         List<NodeEntry> nodes = new ArrayList<>(members.size());
         for (Member member : members) {
-            nodes.add(new NodeEntry(
-                    member,
-                    reader.readEnum(states),
-                    formatVersion == 1 ? NodeEntry.DEFAULT_WEIGHT : reader.readVarint()));
+            nodes.add(new NodeEntry(member, reader.readEnum(states)));
+            if (formatVersion > 1) {
+                reader.readVarint();
+            }
         }
         int[][] replicasByShard = new int[reader.readCount() + 1][reader.readByte()];
         for (int slot = 0; slot < replicasByShard[0].length; slot++) {
@@ -264,9 +265,10 @@ public final class ClusterMapCodec {
         }
         List<Move> moves = readList(reader, ClusterMapCodec::readMove);
         List<String> leaderSites = readList(reader, ClusterMapCodec::readString);
-        LeaderPlacement leaders = formatVersion == 1
-                ? new LeaderPlacement(leaderSites, 1)
-                : new LeaderPlacement(leaderSites, reader.readByte(), BitSet.valueOf(reader.readBytes()));
+        var leaders = new LeaderPlacement(leaderSites, formatVersion == 1 ? 1 : reader.readByte());
+        if (formatVersion > 1) {
+            reader.readBytes();
+        }
         if (formatVersion < 4) {
             return new Topology(
                     ShardRanges.createEqual(replicasByShard.length - 1),
@@ -276,7 +278,7 @@ public final class ClusterMapCodec {
                     moves,
                     leaders);
         }
-        leaders = new LeaderPlacement(leaderSites, leaders.siteCount(), reader.readByte(), leaders.shedShards());
+        leaders = new LeaderPlacement(leaderSites, leaders.siteCount(), reader.readByte());
         return new Topology(
                 ShardRanges.readFrom(reader, formatVersion),
                 readList(reader, ClusterMapCodec::readSite),

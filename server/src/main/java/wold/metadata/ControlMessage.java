@@ -19,7 +19,6 @@ public sealed interface ControlMessage {
     int HEARTBEAT = 84;
     int FINISHED_MOVES = 85;
     int COLLECTED_HEARTBEATS = 86;
-    int LOOP_HEALTH = 87;
     int REPLACEMENT_TIMERS = 88;
     int HANDOVER = 89;
 
@@ -36,7 +35,6 @@ public sealed interface ControlMessage {
             case JOIN_REFUSAL -> new JoinRefusal(ClusterMapCodec.readString(reader));
             case HEARTBEAT -> Heartbeat.readFrom(reader);
             case COLLECTED_HEARTBEATS -> CollectedHeartbeats.readFrom(reader);
-            case LOOP_HEALTH -> new LoopHealth(reader.readVarint(), Health.readFrom(reader));
             case REPLACEMENT_TIMERS -> ReplacementTimers.readFrom(reader);
             case HANDOVER -> new Handover(reader.readVarint(), reader.readVarlong());
             case FINISHED_MOVES -> new FinishedMoves(ClusterMapCodec.readList(reader, ClusterMapCodec::readMove));
@@ -108,12 +106,16 @@ public sealed interface ControlMessage {
     }
 
     /** The sender is alive. Carries its round trip to each site, in slot order; 0 if it is not known. */
-    record Heartbeat(List<Long> roundTripNanosBySite, Health health, DiskUsage disk, boolean isDiskNearlyFull)
+    record Heartbeat(List<Long> roundTripNanosBySite, DiskUsage disk, boolean isDiskNearlyFull)
             implements ControlMessage {
+        /** Varints that only a controller of release 0.5.0 uses. These values describe an idle node. */
+        private static final List<Integer> UNUSED_LOAD_FIELDS = List.of(0, 0, 0, 0, 0, 0, 0, 0, 0, 100);
+
         static Heartbeat readFrom(ByteReader reader) {
+            List<Long> roundTripNanosBySite = ClusterMapCodec.readList(reader, ByteReader::readVarlong);
+            UNUSED_LOAD_FIELDS.forEach(_ -> reader.readVarint());
             return new Heartbeat(
-                    ClusterMapCodec.readList(reader, ByteReader::readVarlong),
-                    Health.readFrom(reader),
+                    roundTripNanosBySite,
                     new DiskUsage(reader.readVarlong(), reader.readVarlong()),
                     reader.readBoolean());
         }
@@ -126,21 +128,8 @@ public sealed interface ControlMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             ClusterMapCodec.writeList(writer, roundTripNanosBySite, ByteWriter::writeVarint);
-            health.writeTo(writer);
+            UNUSED_LOAD_FIELDS.forEach(writer::writeVarint);
             writer.writeVarint(disk.storedBytes()).writeVarint(disk.freeBytes()).writeBoolean(isDiskNearlyFull);
-        }
-    }
-
-    /** One loop's part of the {@link Heartbeat}, sent to the control loop of its own node. */
-    record LoopHealth(int loopIndex, Health health) implements ControlMessage {
-        @Override
-        public int getType() {
-            return LOOP_HEALTH;
-        }
-
-        @Override
-        public void writeTo(ByteWriter writer) {
-            health.writeTo(writer.writeVarint(loopIndex));
         }
     }
 

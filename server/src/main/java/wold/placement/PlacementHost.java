@@ -28,9 +28,7 @@ import wold.metadata.distribution.MapGossip;
 import wold.metadata.distribution.MapWriter;
 import wold.metadata.distribution.MetadataClient;
 import wold.placement.controller.Controller;
-import wold.placement.controller.LeaderShedder;
 import wold.placement.controller.LivenessTracker;
-import wold.placement.health.HealthMonitor;
 import wold.placement.health.HeartbeatCollector;
 import wold.placement.health.HeartbeatReporter;
 import wold.raft.ReplicaStatus;
@@ -38,7 +36,6 @@ import wold.routing.Member;
 import wold.routing.NodeEntry;
 import wold.routing.ShardRouter;
 import wold.routing.Topology;
-import wold.runtime.LeaderEligibility;
 import wold.runtime.LoopContext;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
@@ -68,7 +65,8 @@ public final class PlacementHost implements MessageHandler, Membership {
             Database database,
             IntFunction<@Nullable ReplicaStatus> getLeaderStatus,
             BooleanSupplier isClusterTimeSynchronized,
-            BooleanSupplier isDiskFull) {}
+            BooleanSupplier isDiskFull,
+            BooleanSupplier isLightlyLoaded) {}
 
     private final ControlContext context;
     private final Collaborators collaborators;
@@ -80,11 +78,10 @@ public final class PlacementHost implements MessageHandler, Membership {
     private final SiteClocks siteClocks;
     private final ItemExpiry expiry;
     private final HeartbeatCollector collector;
-    private final HealthMonitor health;
+    private ResourceMeter resourceMeter = ResourceMeter.NONE;
     private @Nullable MapGossip gossip;
     private @Nullable JoinProtocol join;
     private @Nullable LivenessTracker liveness;
-    private @Nullable LeaderShedder shedder;
     private @Nullable Controller controller;
     private long appliedVersion = -1;
     private boolean isRefreshingRoutes;
@@ -114,14 +111,13 @@ public final class PlacementHost implements MessageHandler, Membership {
                         nodeId -> liveness != null && liveness.canHoldNewGroup(nodeId))::executeCommand);
         transitions = new TableTransitions(context, database, metadata);
         catalog = new MapCatalog(context, database, metadata, transitions, siteClocks, null);
-        health = new HealthMonitor(context, collaborators.getLeaderStatus());
         expiry = new ItemExpiry(
                 context,
                 siteClocks,
                 database,
                 compiler,
                 shard -> collaborators.getLeaderStatus().apply(shard) != null,
-                health::isLightlyLoaded,
+                collaborators.isLightlyLoaded(),
                 collaborators.isClusterTimeSynchronized());
         collector = new HeartbeatCollector(context);
         HeartbeatReporter reporter = new HeartbeatReporter(
@@ -139,7 +135,7 @@ public final class PlacementHost implements MessageHandler, Membership {
             if (!self.gatewayOnly()) {
                 metadata.confirmMap();
             }
-            reporter.startHeartbeats(collector, health, collaborators.isDiskFull());
+            reporter.startHeartbeats(collector, () -> resourceMeter.getDiskUsage(), collaborators.isDiskFull());
             context.schedulePeriodic(settings.controlIntervalNanos(), this::runController);
             context.schedulePeriodic(2 * settings.heartbeatIntervalNanos(), () -> {
                 sendReplacementTimers();
@@ -222,12 +218,10 @@ public final class PlacementHost implements MessageHandler, Membership {
     }
 
     public void setResourceMeter(ResourceMeter meter) {
-        health.setMeter(meter);
+        resourceMeter = meter;
     }
 
-    /** The first two arguments say whether new work queues for lack of the loop's own resources, and whether some is refused. */
-    public void tick(
-            boolean isQueueing, boolean isRefusing, long lagNanos, int admittedPercent, LeaderEligibility eligibility) {
+    public void tick() {
         ClusterMap map = context.getMap();
         if (map.version() != appliedVersion) {
             appliedVersion = map.version();
@@ -239,7 +233,6 @@ public final class PlacementHost implements MessageHandler, Membership {
         }
         collaborators.router().setHandedOverChildren(context.cache().getHandedOverChildren());
         collaborators.router().tick();
-        health.tick(isQueueing, isRefusing, lagNanos, admittedPercent, eligibility);
         context.timers().tick();
         expiry.tick();
     }
@@ -260,7 +253,6 @@ public final class PlacementHost implements MessageHandler, Membership {
             case ControlMessage.Join request -> join.handleJoin(request.member());
             case ControlMessage.JoinRefusal refusal -> join.handleRefusal(refusal);
             case ControlMessage.Heartbeat heartbeat -> collector.handleHeartbeat(senderId, heartbeat);
-            case ControlMessage.LoopHealth report -> health.handleReport(report);
             case ControlMessage.CollectedHeartbeats collected -> {
                 if (liveness != null) {
                     for (var entry : collected.heartbeatByNodeId().entrySet()) {
@@ -295,17 +287,15 @@ public final class PlacementHost implements MessageHandler, Membership {
             controller = null;
             return;
         }
-        if (liveness == null || shedder == null) {
+        if (liveness == null) {
             liveness = new LivenessTracker(context.settings(), context.getNanos());
-            shedder = new LeaderShedder(context.settings(), liveness::getHealth);
         }
-        shedder.observeTopology(topology, context.getNanos());
         liveness.advanceTime(topology, context.getNanos());
         ReplicaStatus status = collaborators.getLeaderStatus().apply(metadataShard);
         if (status == null) {
             controller = null;
         } else if (controller == null || controller.getTerm() != status.term()) {
-            controller = new Controller(context, metadata, mapWriter, transitions, liveness, shedder, status.term());
+            controller = new Controller(context, metadata, mapWriter, transitions, liveness, status.term());
         } else {
             controller.runStep();
         }

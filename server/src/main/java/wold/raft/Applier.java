@@ -254,7 +254,7 @@ public final class Applier {
 
         hasBacklog = getApplicableIndex() - appliedIndex > MAX_DEFERRED_ENTRIES;
         if (hasBacklog) {
-            loop.recordLag();
+            loop.applyBacklogExpiryNanos = loop.nowNanos + loop.settings.heartbeatNanos() / 4;
         }
         queueCommittedEntries();
         if (group.getLeader() != null) {

@@ -1,5 +1,6 @@
 package wold.raft;
 
+import wold.runtime.LoopLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,13 +15,11 @@ import wold.raft.recovery.RollbackDetector;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
 import wold.runtime.DiskTrust;
-import wold.runtime.LeaderEligibility;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;
 import wold.runtime.PeerStatus;
-import wold.runtime.ResourceMeter;
 
 /** The replicas of one loop. Every method runs on that loop. */
 public final class RaftHost implements LoopStorage.Listener, MessageHandler {
@@ -38,8 +37,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     /** Leaves the rest of an iteration to clients and replication while followers apply a backlog. */
     private static final long MAX_BACKLOG_NANOS_PER_ITERATION = 2_000_000;
-    /** This mean lag is well below the lag at which admission control starts to refuse requests. */
-    private static final long MAX_MEAN_LAG_NANOS = 4_000_000;
 
     /** Data format 4 allows this log record, which belongs to no group and has no effect. */
     private static final int UNUSED_RECORD_FORMAT = 64;
@@ -135,7 +132,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.isDiskFull = loop.storage.getPressure() == LoopStorage.Pressure.DISK_FULL;
         long maxStallNanos = 2 * loop.settings.heartbeatNanos();
         loop.isDiskStalled = loop.syncQueue.measureStallNanos(elapsedNanos) > maxStallNanos;
-        loop.updateEligibility(loop.storage.getStallNanos() > maxStallNanos);
+        loop.updateLoadReport(loop.storage.getStallNanos() > maxStallNanos);
         pollRollback();
 
         pollPeers();
@@ -156,21 +153,8 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.syncReports.expireSources();
     }
 
-    public void setResourceMeter(ResourceMeter meter) {
-        loop.eligibilityMeter.setResourceMeter(meter);
-    }
-
-    public LeaderEligibility getEligibility() {
-        return loop.eligibility;
-    }
-
-    /** Reports how late the loop's recent ticks ran on average, whether new work waits for the loop's own resources, and whether requests are among it. */
-    public void recordLoad(long meanLagNanos, boolean isQueueing, boolean hasRequestBacklog) {
-        loop.eligibilityMeter.recordLoad(
-                loop.context.clock().getNanos(), meanLagNanos, isQueueing, hasRequestBacklog, this::getLeaderCount);
-        if (meanLagNanos > MAX_MEAN_LAG_NANOS) {
-            loop.recordLag();
-        }
+    public void setLoad(LoopLoad load) {
+        loop.delay.setLoad(load);
     }
 
     /** While the JVM is compiling the leader's code, a busy leader moves here only if it must. */
@@ -192,9 +176,9 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.maxCatchUpBytesPerSecond = loop.maxSuspicionNanos > 0 ? Long.MAX_VALUE : bytesPerSecond;
     }
 
-    /** Returns whether the loop has recently been late or had a backlog of committed entries. */
-    public boolean isLagging() {
-        return loop.isLagging();
+    /** Returns whether the loop has recently had a backlog of committed entries. */
+    public boolean hasApplyBacklog() {
+        return loop.nowNanos < loop.applyBacklogExpiryNanos;
     }
 
     /** Returns whether an acknowledgement of the node has recently advanced a commit index. */
@@ -356,7 +340,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
     }
 
     public int getLeaderCount() {
-        return (int) groups.stream().filter(group -> group.getLeader() != null).count();
+        return loop.leaderCount;
     }
 
     @Override

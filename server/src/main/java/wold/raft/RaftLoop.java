@@ -1,5 +1,6 @@
 package wold.raft;
 
+import wold.raft.leadership.LoopDelay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,6 @@ import wold.raft.replication.SnapshotScheduler;
 import wold.raft.replication.SyncReports;
 import wold.raft.replication.UnsyncedPositions;
 import wold.runtime.DiskTrust;
-import wold.runtime.LeaderEligibility;
 import wold.runtime.LoopContext;
 import wold.runtime.LoopStorage;
 import wold.runtime.Outbox;
@@ -31,6 +31,7 @@ public final class RaftLoop {
     /** One core compiles the leader's code within this many heartbeat intervals of leading under load. */
     static final int COMPILATION_HEARTBEATS = 60;
 
+    private static final int HEAVY_LOAD_CPU_PERCENT = 50;
     private static final int INITIAL_ENTRY_BYTES = 1024;
     public final LoopContext context;
     public final int nodeId;
@@ -77,15 +78,16 @@ public final class RaftLoop {
 
     RaftHost.LeaderListener leaderListener = (_, _) -> {};
     public ByteWriter entryWriter = new ByteWriter(INITIAL_ENTRY_BYTES);
-    long laggingUntilNanos;
+    long applyBacklogExpiryNanos;
     long remainingCompilationNanos;
-    final EligibilityMeter eligibilityMeter = new EligibilityMeter();
-    /** Updated at each tick. */
-    public LeaderEligibility eligibility = LeaderEligibility.ELIGIBLE;
+    public final LoopDelay delay = new LoopDelay();
+    /** The encoded report of {@code delay}, as of the last tick. */
+    public int loadReportCode;
     /** The rollbacks after which this loop has stopped leading. */
     public int handledRollbackCount;
 
     public int groupCount;
+    public int leaderCount;
     long remainingApplyCount;
     DiskTrust diskTrust = DiskTrust.BY_IDENTITY;
     public boolean isShuttingDown;
@@ -172,23 +174,12 @@ public final class RaftLoop {
         }
     }
 
-    public boolean isLagging() {
-        return nowNanos < laggingUntilNanos;
-    }
-
-    void updateEligibility(boolean hasBlockedDiskOperation) {
+    void updateLoadReport(boolean hasBlockedDiskOperation) {
         if (!isShuttingDown) {
-            wasHeavilyLoaded = eligibilityMeter.isHeavilyLoaded();
+            wasHeavilyLoaded = delay.getLoad().cpuPercent() > HEAVY_LOAD_CPU_PERCENT;
         }
-        if (isDiskStalled || hasBlockedDiskOperation) {
-            eligibility = LeaderEligibility.BLOCKED_DISK;
-        } else {
-            eligibility = isDiskFull ? LeaderEligibility.FULL_DISK : eligibilityMeter.getEligibility();
-        }
-    }
-
-    void recordLag() {
-        laggingUntilNanos = nowNanos + settings.heartbeatNanos() / 4;
+        delay.updateReport(nowNanos, isDiskStalled || hasBlockedDiskOperation, isDiskFull);
+        loadReportCode = delay.getReport().encode(placement.isVersion6Active());
     }
 
     void sendMessage(int targetId, int shard, RaftMessage message) {
@@ -242,8 +233,4 @@ public final class RaftLoop {
                 : Configuration.createInitial(0, new int[0]);
     }
 
-    /** Returns whether leaders must leave this loop if another voter is eligible. */
-    public boolean requiresHandover() {
-        return eligibility.yieldsTo(LeaderEligibility.ELIGIBLE);
-    }
 }

@@ -48,8 +48,6 @@ public sealed interface RaftMessage {
     int RECOVERING_FLAG = 1;
     /** Flag of an acknowledgement: the sender should not be made leader now. */
     int BUSY_FLAG = 2;
-    /** Flag of an acknowledgement: the sender's loop is behind with its work, so optional transfers should wait. */
-    int LAGGING_FLAG = 4;
     /** Flag of an acknowledgement: the sender has yet to compile the leader's code, so optional transfers must wait. */
     int WARMING_UP_FLAG = 8;
     /** Flag of an acknowledgement: the sender's free disk space is below its reserve. */
@@ -61,8 +59,8 @@ public sealed interface RaftMessage {
     /** Flag of an acknowledgement: the sender compiles the leader's code only by leading, so optional transfers must be slow. */
     int UNCOMPILED_FLAG = 128;
 
-    /** The flags are a varint, whose bits from this one on are the sender's {@link wold.runtime.LeaderEligibility}. */
-    int ELIGIBILITY_SHIFT = 8;
+    /** The flags are a varint, whose bits from this one on are the sender's {@link wold.raft.leadership.LoadReport}. Release 0.5.0 also sets the flag 4. */
+    int LOAD_REPORT_SHIFT = 8;
 
     int DISK_FLAGS = DISK_FULL_FLAG | LOW_RESERVE_FLAG | LOW_LOG_SPACE_FLAG;
 
@@ -88,7 +86,7 @@ public sealed interface RaftMessage {
     /**
      * What vote requests and replies say about their sender. In a pre-vote, {@code term} is not yet incremented.
      *
-     * @param isLowPriority whether the sender is starved, and asks only voters that are starved too for a pre-vote
+     * @param isLowPriority whether the sender is slow, and asks only voters that are slow too for a pre-vote
      * @param vouchingIds the voters with whose votes that of a recovering sender counts, or nothing
      */
     record Ballot(

@@ -1,6 +1,5 @@
 package wold.raft;
 
-import java.util.List;
 import wold.raft.log.Configuration;
 
 /**
@@ -10,8 +9,6 @@ import wold.raft.log.Configuration;
  * @param isIncomplete whether the replica is new or has lost entries, and has not caught up since
  * @param configuration the newest configuration in the log, which may be uncommitted
  * @param maxLagEntries on a leader, the most entries that a member has not acknowledged; elsewhere 0
- * @param caughtUpIds on a leader, the other voters that follow its live log; elsewhere empty
- * @param successorIds those of {@code caughtUpIds} that are neither too busy to lead nor still warming up
  * @param awaitedNodeId a node that {@code waitReason} refers to, or {@code PeerStatus.NO_NODE}
  * @param isChangingLeader whether it waits only for the successor of a leader that it had seconds ago
  */
@@ -29,8 +26,6 @@ public record ReplicaStatus(
         long lastIndex,
         long appliedIndex,
         long maxLagEntries,
-        List<Integer> caughtUpIds,
-        List<Integer> successorIds,
         WaitReason waitReason,
         int awaitedNodeId,
         boolean isChangingLeader) {

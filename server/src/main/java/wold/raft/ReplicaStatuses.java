@@ -2,7 +2,6 @@ package wold.raft;
 
 import static wold.runtime.PeerStatus.NO_NODE;
 
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wold.raft.ReplicaStatus.Role;
@@ -37,8 +36,6 @@ final class ReplicaStatuses {
                 group.log.getLastIndex(),
                 group.getAppliedIndex(),
                 leader == null ? 0 : leader.getMaxLagEntries(),
-                leader == null ? List.of() : leader.listMemberIds(member -> member.isVoter() && member.isCaughtUp()),
-                leader == null ? List.of() : leader.listMemberIds(member -> member.canLead() && !member.isWarmingUp()),
                 waitReason,
                 awaitedNodeId,
                 (waitReason == WaitReason.ELECTION || waitReason == WaitReason.FIRST_COMMIT)

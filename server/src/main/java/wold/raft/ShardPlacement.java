@@ -43,11 +43,7 @@ public interface ShardPlacement {
     /** Returns the voters that the leader should move to, or an empty array to keep the current members. */
     int[] getDesiredVoters(int shard);
 
-    /** Returns the node's order as leader of {@code shard}: lower is preferred. Equal ranks cause no transfer. */
+    /** Returns the node's order as leader of {@code shard}: lower is preferred. */
     int getLeaderRank(int shard, int nodeId);
 
-    /** Returns whether the ranks of {@code shard} move its leader off a saturated node. */
-    default boolean isShed(int shard) {
-        return false;
-    }
 }

@@ -1,17 +1,7 @@
 package wold.routing;
 
-/**
- * A node as the cluster map lists it.
- *
- * @param weight the node's share of its site's replicas, relative to the weights of the site's other ACTIVE nodes
- */
-public record NodeEntry(Member member, State state, int weight) {
-    public static final int DEFAULT_WEIGHT = 1000;
-
-    public NodeEntry(Member member, State state) {
-        this(member, state, DEFAULT_WEIGHT);
-    }
-
+/** A node as the cluster map lists it. */
+public record NodeEntry(Member member, State state) {
     public int getId() {
         return member.id();
     }
@@ -21,11 +11,7 @@ public record NodeEntry(Member member, State state, int weight) {
     }
 
     public NodeEntry withState(State newState) {
-        return new NodeEntry(member, newState, weight);
-    }
-
-    public NodeEntry withWeight(int newWeight) {
-        return new NodeEntry(member, state, newWeight);
+        return new NodeEntry(member, newState);
     }
 
     /** ACTIVE and DEAD alternate; either leads to DRAINING, and that to REMOVED. The ordinals are stored. */

@@ -7,10 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -175,21 +172,6 @@ public final class Topology {
 
     public LeaderPlacement getLeaderPlacement() {
         return leaders;
-    }
-
-    /** Returns, by node name, the number of shards that each node would lead if they were not shed. */
-    public Map<String, Long> countShedLeaders() {
-        return leaders.shedShards().stream()
-                .mapToObj(shard -> Objects.requireNonNull(getNode(getFirstReplica(shard, leaders.getHomeSite(shard)))))
-                .collect(Collectors.groupingBy(node -> node.member().name(), TreeMap::new, Collectors.counting()));
-    }
-
-    /** Returns the node that leads {@code shard} while it is shed. */
-    public int getSubstituteId(int shard, IntPredicate isLive) {
-        int alternateId = getFirstReplica(shard, leaders.getAlternateSite(shard));
-        return isLive.test(alternateId)
-                ? alternateId
-                : getFirstReplica(shard, leaders.sites().getLast());
     }
 
     /** Returns all entries, removed nodes included, in id order. */

@@ -1,5 +1,8 @@
 package wold.load;
 
+import wold.runtime.ResourceMeter;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.load.AdmissionQueue.MAX_BUDGET_NANOS;
@@ -194,6 +197,42 @@ class LoadControlTest {
             case START -> startedIds.add(id);
             case WAIT -> queue.addWrite(costNanos, () -> submitWrite(id, costNanos));
             case REFUSE -> refusedIds.add(id);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"70, 5, true", "85, 3, true", "90, 5, false"})
+    void isLightlyLoadedUnlessBusyAndLagging(int busyPercent, int lagMillis, boolean expected) {
+        control.setResourceMeter(new ResourceMeter() {
+            @Override
+            public ThreadTimes readThreadTimes() {
+                return new ThreadTimes(0, clock.nowNanos * busyPercent / 100);
+            }
+
+            @Override
+            public DiskUsage getDiskUsage() {
+                return NONE.getDiskUsage();
+            }
+        });
+        runTicks(500, lagMillis, 0);
+        assertThat(control.getLoad().busyPercent()).isEqualTo(busyPercent);
+        assertThat(control.isLightlyLoaded()).isEqualTo(expected);
+    }
+
+    @Test
+    void sustainsADelayOnlyWithRequestsAndWithoutAGap() {
+        runTicks(20, 50, 0);
+        assertThat(control.getLoad().recentDelayMillis()).isBetween(45, 50);
+        assertThat(control.getLoad().sustainedDelayMillis()).isZero();
+        control.recordRequest();
+        runTicks(2, 50, 0);
+        assertThat(control.getLoad().sustainedDelayMillis()).isEqualTo(50);
+
+        runTicks(60, 0, 0);
+        for (int tick = 0; tick < 100; tick++) {
+            control.recordRequest();
+            runTicks(1, tick == 10 ? 900 : 0, 0);
+            assertThat(control.getLoad().sustainedDelayMillis()).isZero();
         }
     }
 

@@ -5,7 +5,6 @@ import static wold.routing.Topologies.createMember;
 import static wold.routing.Topologies.createTopology;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -62,9 +61,8 @@ class ClusterMapTest {
                                 new long[] {0, 1, 9, 500, 501, 1L << 20, 1L << 31, 3L << 30},
                                 new int[] {8, 2, 0, 7, 1, 6, 4, 5},
                                 3))
-                        .withNode(map.topology().getNode(1).withWeight(700))
                         .withLeaderPlacement(new LeaderPlacement(
-                                List.of("b", "c", "a"), 2, 29, BitSet.valueOf(new long[] {0x105}))));
+                                List.of("b", "c", "a"), 2, 29)));
         assertThat(ClusterMapCodec.decode(ClusterMapCodec.encode(changed)))
                 .usingRecursiveComparison()
                 .isEqualTo(changed);

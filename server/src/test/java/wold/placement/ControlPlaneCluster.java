@@ -27,7 +27,6 @@ import wold.metadata.Seed;
 import wold.metadata.distribution.MapCache;
 import wold.metadata.distribution.MapCommandServer;
 import wold.metadata.distribution.MapFiles;
-import wold.raft.EligibilityMeter;
 import wold.raft.ReplicaStatus;
 import wold.raft.log.Configuration;
 import wold.routing.LocalReplicas;
@@ -51,18 +50,13 @@ final class ControlPlaneCluster implements Clock {
     static final AccessKey INITIAL_KEY = new AccessKey("initial", "secret", true, true);
     static final long START_WALL_MILLIS = 1_800_000_000_000L;
     private static final long STEP_MILLIS = 20;
-    private static final double MAX_LAG_MILLIS = 50;
 
     final FakeDatabase database = new FakeDatabase(this::runLater, this::findCommandServer);
     final Map<Integer, FakeDisk> diskByNodeId = new HashMap<>();
     Map<String, Integer> roundTripMillisByPair = Map.of("ab", 40, "ac", 60, "bc", 80);
     PlacementSettings settings = PlacementSettings.DEFAULT;
 
-    /** The fraction of a core that a follower needs. A leader needs twice as much. */
-    double cpuPerReplica;
-
-    /** The fraction of a core that a node gets; 1 by default. */
-    final Map<Integer, Double> cpuShareByNodeId = new HashMap<>();
+    boolean isLightlyLoaded = true;
 
     /** In replicas, each of which stores one byte. */
     final Map<Integer, Long> diskCapacityByNodeId = new HashMap<>();
@@ -105,15 +99,6 @@ final class ControlPlaneCluster implements Clock {
                 .count();
     }
 
-    /** Above 1, the node is saturated. */
-    double getUtilization(int nodeId) {
-        return cpuPerReplica == 0
-                ? 0
-                : cpuPerReplica
-                        * (countReplicas(nodeId) + countLeaders(nodeId))
-                        / cpuShareByNodeId.getOrDefault(nodeId, 1.0);
-    }
-
     void runFor(long millis) {
         long endMillis = nowMillis + millis;
         runUntil(millis, () -> nowMillis >= endMillis);
@@ -128,7 +113,7 @@ final class ControlPlaneCluster implements Clock {
             List<Runnable> dueTasks = tasks;
             tasks = new ArrayList<>();
             dueTasks.forEach(Runnable::run);
-            runningNodes.values().forEach(FakeNode::tick);
+            runningNodes.values().forEach(node -> node.host.tick());
         }
     }
 
@@ -149,14 +134,6 @@ final class ControlPlaneCluster implements Clock {
         return START_WALL_MILLIS + nowMillis;
     }
 
-    /** Counts the shards for which the node is among the first {@code rankCount} candidates. */
-    private int countLeaders(int nodeId) {
-        FakeNode observer = runningNodes.firstEntry().getValue();
-        return (int) IntStream.range(0, observer.host.getMap().topology().getGroupCount())
-                .filter(shard -> observer.getLeaderId(shard) == nodeId)
-                .count();
-    }
-
     private MapCommandServer findCommandServer() {
         return runningNodes.values().stream()
                 .filter(node ->
@@ -173,9 +150,6 @@ final class ControlPlaneCluster implements Clock {
     private final class FakeNode implements Outbox, Network, LocalReplicas, PeerStatus, ResourceMeter {
         private final Member self;
         private final PlacementHost host;
-        private long cpuNanos;
-        private long busyNanos;
-        private final EligibilityMeter eligibilityMeter = new EligibilityMeter();
 
         FakeNode(Member self, List<Seed> seeds) {
             this.self = self;
@@ -213,39 +187,15 @@ final class ControlPlaneCluster implements Clock {
                     database,
                     this::getLeaderStatus,
                     () -> database.isClusterTimeSynchronized,
-                    () -> false);
+                    () -> false,
+                    () -> isLightlyLoaded);
             host = new PlacementHost(self, seeds, loop, cache, collaborators, settings);
             host.setResourceMeter(this);
-            eligibilityMeter.setResourceMeter(this);
-        }
-
-        void tick() {
-            double utilization = getUtilization(self.id());
-            double cpuShare = cpuShareByNodeId.getOrDefault(self.id(), 1.0);
-            double cpuFraction = Math.min(1, utilization) * cpuShare;
-            cpuNanos += (long) (cpuFraction * MILLISECONDS.toNanos(STEP_MILLIS));
-            busyNanos += (long) ((cpuFraction + 1 - cpuShare) * MILLISECONDS.toNanos(STEP_MILLIS));
-            long lagNanos = computeLagNanos(utilization);
-            eligibilityMeter.recordLoad(
-                    MILLISECONDS.toNanos(nowMillis), lagNanos, utilization > 1, utilization > 1, this::countLeaders);
-            host.tick(utilization > 1, utilization > 1, lagNanos, 100, eligibilityMeter.getEligibility());
-        }
-
-        private int countLeaders() {
-            return (int) IntStream.range(0, bootstrapMap.topology().getGroupCount())
-                    .filter(shard -> getLeaderStatus(shard) != null)
-                    .count();
-        }
-
-        /** The mean wait in an M/D/1 queue with tasks of 1 ms. Admission control bounds it on a saturated node. */
-        private static long computeLagNanos(double utilization) {
-            double lagMillis = utilization < 1 ? utilization / (2 * (1 - utilization)) : MAX_LAG_MILLIS;
-            return (long) (Math.min(lagMillis, MAX_LAG_MILLIS) * MILLISECONDS.toNanos(1));
         }
 
         @Override
         public ThreadTimes readThreadTimes() {
-            return new ThreadTimes(cpuNanos, busyNanos);
+            return new ThreadTimes(0, 0);
         }
 
         @Override
@@ -264,9 +214,6 @@ final class ControlPlaneCluster implements Clock {
                     new Configuration(1, 1, Arrays.stream(voterIds).boxed().toList(), List.of());
             var role = ReplicaStatus.Role.LEADER;
             var reason = ReplicaStatus.WaitReason.NONE;
-            List<Integer> successorIds = configuration.voters().stream()
-                    .filter(id -> id != self.id() && !isSuspected(id))
-                    .toList();
             return new ReplicaStatus(
                     shard,
                     role,
@@ -281,8 +228,6 @@ final class ControlPlaneCluster implements Clock {
                     1,
                     1,
                     0,
-                    successorIds,
-                    successorIds,
                     reason,
                     0,
                     false);

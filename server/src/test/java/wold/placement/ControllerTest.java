@@ -56,15 +56,11 @@ class ControllerTest {
     }
 
     @Test
-    void leadsFromThePreferredSiteExceptWhileItLacksANode() {
+    void putsThePreferredSiteFirst() {
         cluster.awaitStatus(
                 callback -> cluster.getHost(2).sendCommand(null, new MapCommand.UpdateSite("c", 1, null), callback));
         cluster.runUntil(10_000, () -> getTopology().getLeaderSites().equals(List.of("c", "a", "b")));
         assertThat(getTopology().getSites()).containsExactly("a", "b", "c");
-
-        cluster.stopNode(3);
-        cluster.runUntil(10_000, () -> getTopology().getLeaderSites().equals(List.of("a", "c", "b")));
-        cluster.runUntil(60_000, () -> getTopology().getLeaderSites().equals(List.of("c", "a", "b")));
     }
 
     @Test
@@ -90,13 +86,12 @@ class ControllerTest {
     }
 
     @Test
-    void gathersLeadersInSecondSiteUntilDeadNodeIsReplaced() {
+    void keepsTheMapUntilADeadNodeIsReplaced() {
         cluster.stopNode(1);
-        cluster.runUntil(4_000, () -> getTopology().getLeaderSites().equals(List.of("b", "a", "c")));
-        cluster.runFor(20_000);
-        assertThat(cluster.getHost(2).getMap().version()).isEqualTo(1);
-        cluster.runUntil(20_000, () -> getTopology().getLeaderSites().equals(List.of("a", "b", "c")));
-        assertThat(countReplicas(4)).isEqualTo(256);
+        cluster.runFor(24_000);
+        assertThat(cluster.getHost(2).getMap().version()).isZero();
+        cluster.runUntil(20_000, () -> countReplicas(4) == 256);
+        assertThat(getTopology().getLeaderSites()).containsExactly("a", "b", "c");
     }
 
     @Test

@@ -134,20 +134,7 @@ class ItemExpiryTest {
     @ExpectedToFail(
             "L13: a nearly saturated loop reads 5,000 unexpired items per second, so the lag grows with the table")
     void deletesExpiredItemsOfALargeTableOnANearlySaturatedLoop() {
-        cluster.cpuPerReplica = 0.9 / 2 / cluster.countReplicas(1);
-        assertLargeTableExpiresWithinTwoPassIntervals();
-    }
-
-    @Test
-    void deletesExpiredItemsOfALargeTableOnABusyLoop() {
-        cluster.cpuPerReplica = 0.7 / 2 / cluster.countReplicas(1);
-        assertLargeTableExpiresWithinTwoPassIntervals();
-    }
-
-    /** The modelled lag is 2.8 ms. */
-    @Test
-    void deletesExpiredItemsOfALargeTableOnAVeryBusyLoopWithoutDelay() {
-        cluster.cpuPerReplica = 0.85 / 2 / cluster.countReplicas(1);
+        cluster.isLightlyLoaded = false;
         assertLargeTableExpiresWithinTwoPassIntervals();
     }
 

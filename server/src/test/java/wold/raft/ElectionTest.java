@@ -1,5 +1,8 @@
 package wold.raft;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import wold.runtime.LoopLoad;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -155,68 +158,44 @@ class ElectionTest {
 
     private void assertHandoverEndsWithin(int timeoutMillis) {
         cluster.runFor(1_000);
-        runUnderLoad(200, () -> {});
+        runUnderLoad(200);
         cluster.leaderPreference = List.of(2, 1, 3);
 
-        runUnderLoad(400, () -> {});
+        runUnderLoad(400);
         assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(1, 5);
-        runUnderLoad(timeoutMillis - 400, () -> {});
-        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
-    }
-
-    @Test
-    void transfersSlowlyFromALaggingLeader() {
-        Runnable reportLag = () -> cluster.getNode(1).host.recordLoad(MILLISECONDS.toNanos(20), false, false);
-        runUnderLoad(1_000, reportLag);
-        cluster.leaderPreference = List.of(2, 1, 3);
-
-        runUnderLoad(4_700, reportLag);
-        assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(2, 5);
-        runUnderLoad(4_000, reportLag);
-        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
-    }
-
-    @Test
-    void defersTransfersToANodeThatLagsAfterItsStart() {
-        Runnable reportLag = () -> cluster.getNode(2).host.recordLoad(MILLISECONDS.toNanos(20), false, false);
-        runUnderLoad(1_000, reportLag);
-        cluster.leaderPreference = List.of(2, 1, 3);
-
-        runUnderLoad(25_000, reportLag);
-        assertThat(cluster.isEveryShardServedBy(1)).isTrue();
-        runUnderLoad(13_000, reportLag);
+        runUnderLoad(timeoutMillis - 400);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 
     @Test
     void keepsBusyShardsFromAPreferredNodeUntilItHasWarmedUp() {
         cluster.getNode(2).host.setWarmingUp(true);
-        runUnderLoad(1_000, () -> {});
+        runUnderLoad(1_000);
         cluster.leaderPreference = List.of(2, 1, 3);
 
-        runUnderLoad(60_000, () -> {});
+        runUnderLoad(60_000);
         assertThat(cluster.isEveryShardServedBy(1)).isTrue();
         cluster.getNode(2).host.setWarmingUp(false);
-        runUnderLoad(4_000, () -> {});
+        runUnderLoad(4_000);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 
     @Test
     void transfersSlowlyToANodeWithoutWarmUpUntilItHasLed() {
         cluster.getNode(2).host.recordSkippedWarmUp();
-        runUnderLoad(1_000, () -> {});
+        runUnderLoad(1_000);
         cluster.leaderPreference = List.of(2, 1, 3);
-        runUnderLoad(4_000, () -> {});
+        runUnderLoad(4_000);
         assertThat(cluster.isEveryShardServedBy(2)).isFalse();
-        runUnderLoad(6_000, () -> {});
+        runUnderLoad(6_000);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
 
-        runUnderLoad(60_000, () -> {});
+        runUnderLoad(60_000);
         cluster.leaderPreference = List.of(1, 2, 3);
-        runUnderLoad(4_000, () -> {});
+        runUnderLoad(4_000);
         assertThat(cluster.isEveryShardServedBy(1)).isTrue();
         cluster.leaderPreference = List.of(2, 1, 3);
-        runUnderLoad(2_000, () -> {});
+        runUnderLoad(2_000);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 
@@ -227,51 +206,82 @@ class ElectionTest {
         cluster.runUntil(4_000, () -> cluster.isEveryShardServedBy(2));
         cluster.leaderPreference = List.of(1, 2, 3);
         cluster.runFor(70_000);
-        runUnderLoad(1_000, () -> {});
+        runUnderLoad(1_000);
 
         cluster.leaderPreference = List.of(2, 1, 3);
-        runUnderLoad(4_000, () -> {});
+        runUnderLoad(4_000);
         assertThat(cluster.isEveryShardServedBy(2)).isFalse();
     }
 
     @Test
     void handsOffBusyShardsSlowlyToANodeThatIsWarmingUp() {
+        cluster.getNode(3).host.setWarmingUp(true);
         cluster.getNode(2).host.setWarmingUp(true);
-        runUnderLoad(1_000, () -> {});
+        runUnderLoad(1_000);
         cluster.getNode(1).host.beginShutdown();
 
-        runUnderLoad(4_000, () -> {});
+        runUnderLoad(4_000);
         assertThat(cluster.isEveryShardServedBy(2)).isFalse();
-        runUnderLoad(6_000, () -> {});
-        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
-    }
-
-    @Test
-    void transfersSlowlyToALaggingNodeThatStartedLongAgo() {
-        Runnable reportLag = () -> cluster.getNode(2).host.recordLoad(MILLISECONDS.toNanos(20), false, false);
-        runUnderLoad(30_000, reportLag);
-        cluster.leaderPreference = List.of(2, 1, 3);
-
-        runUnderLoad(4_000, reportLag);
-        assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(2, 5);
-        runUnderLoad(6_000, reportLag);
+        runUnderLoad(6_000);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 
     @Test
     void handsOffBusyShardsToALaggingNodeBeforeTheShutdownTimeout() {
-        Runnable reportLag = () -> cluster.getNode(2).host.recordLoad(MILLISECONDS.toNanos(20), false, false);
-        runUnderLoad(1_000, reportLag);
+        setDelay(2, 20);
+        setDelay(3, 20);
+        runUnderLoad(1_000);
         cluster.getNode(1).host.beginShutdown();
 
-        runUnderLoad(14_000, reportLag);
+        runUnderLoad(14_000);
         assertThat(cluster.isEveryShardServedBy(2)).isTrue();
     }
 
-    /** Every 50 ms, runs {@code action} and appends a command to each shard that has a serving leader. */
-    private void runUnderLoad(int millis, Runnable action) {
+    @Test
+    void handsOffToTheThirdVoterWhileTheSecondWarmsUp() {
+        cluster.getNode(2).host.setWarmingUp(true);
+        runUnderLoad(1_000);
+        cluster.getNode(1).host.beginShutdown();
+
+        runUnderLoad(1_500);
+        assertThat(cluster.isEveryShardServedBy(3)).isTrue();
+    }
+
+    /** The delays are those of the voters in order of preference. */
+    @ParameterizedTest
+    @CsvSource({"20, 0, 0, 1", "60, 0, 0, 2", "60, 20, 10, 1", "200, 60, 0, 3", "300, 300, 300, 1", "1500, 300, 300, 2"})
+    void leadsFromTheVoterWithTheLowestCost(int firstMillis, int secondMillis, int thirdMillis, int expectedLeaderId) {
+        setDelay(2, secondMillis);
+        setDelay(3, thirdMillis);
+        runUnderLoad(1_500);
+        setDelay(1, firstMillis);
+
+        runUnderLoad(20_000);
+        assertThat(cluster.isEveryShardServedBy(expectedLeaderId)).isTrue();
+    }
+
+    @Test
+    void defersTransfersToAPreferredNodeWhileItLags() {
+        setDelay(2, 20);
+        runUnderLoad(1_000);
+        cluster.leaderPreference = List.of(2, 1, 3);
+
+        runUnderLoad(40_000);
+        assertThat(cluster.isEveryShardServedBy(1)).isTrue();
+        setDelay(2, 6);
+        runUnderLoad(2_000);
+        assertThat(cluster.getNode(2).host.getLeaderCount()).isBetween(1, 5);
+        runUnderLoad(7_000);
+        assertThat(cluster.isEveryShardServedBy(2)).isTrue();
+    }
+
+    private void setDelay(int nodeId, int delayMillis) {
+        cluster.getNode(nodeId).host.setLoad(new LoopLoad(delayMillis, delayMillis, 0, 0, 100, false));
+    }
+
+    /** Every 50 ms, appends a command to each shard that has a serving leader. */
+    private void runUnderLoad(int millis) {
         for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 50) {
-            action.run();
             for (int shard = 0; shard < cluster.shardCount; shard++) {
                 TestNode leader = cluster.findLeader(shard);
                 if (leader != null) {

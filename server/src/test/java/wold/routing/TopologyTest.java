@@ -112,11 +112,11 @@ class TopologyTest {
         LeaderPlacement equal = LeaderPlacement.createFromSites(Topology.createDefaultSites(List.of("a", "b", "c")), 2);
 
         assertThat(IntStream.range(0, 1000)
-                        .filter(shard -> unequal.getHomeSite(shard).equals("c")))
+                        .filter(shard -> unequal.getSiteOrder(shard).getFirst().equals("c")))
                 .hasSizeBetween(745, 755);
-        assertThat(IntStream.range(0, 1000).mapToObj(gathered::getHomeSite)).containsOnly("c");
+        assertThat(IntStream.range(0, 1000).mapToObj(gathered::getSiteOrder)).containsOnly(List.of("c", "a", "b"));
         // An upgrade moves no leader.
         assertThat(IntStream.range(0, 1000))
-                .allMatch(shard -> equal.getHomeSite(shard).equals(LeaderPlacement.hashShard(shard) < 0 ? "b" : "a"));
+                .allMatch(shard -> equal.getSiteOrder(shard).getFirst().equals(shard * 0x9E3779B9 < 0 ? "b" : "a"));
     }
 }

@@ -96,6 +96,12 @@ public final class SimulatedLoop implements Executor, ResourceMeter {
         return new ThreadTimes(totalChargedNanos, totalBusyNanos);
     }
 
+    /** Other processes fill the cores of a machine on which the loop gets only a share of one. */
+    @Override
+    public double getCoreUtilization() {
+        return process.machine.cpuShare < 1 ? 1 : 0;
+    }
+
     @Override
     public DiskUsage getDiskUsage() {
         return ResourceMeter.NONE.getDiskUsage();

@@ -62,7 +62,9 @@ public final class StartingSite implements Readiness.StartingNode {
 
     @Override
     public boolean isLagging() {
-        return streamHosts().anyMatch(RaftHost::isLagging);
+        return machines.stream()
+                .flatMap(machine -> machine.getProcess().loops.stream())
+                .anyMatch(loop -> loop.getNodeLoop().isLagging());
     }
 
     @Override

@@ -77,11 +77,6 @@ public final class MapPlacement implements ShardPlacement {
         return shard < topology.getGroupCount() ? topology.getCandidateRank(shard, nodeId) : 0;
     }
 
-    @Override
-    public boolean isShed(int shard) {
-        return cache.getMap().topology().getLeaderPlacement().shedShards().get(shard);
-    }
-
     /** A running node can learn of a recovery that has lost the split of one of its replicas. */
     private static int[] getReplicas(Topology topology, int shard) {
         return shard < topology.getGroupCount() ? topology.getReplicas(shard) : new int[0];

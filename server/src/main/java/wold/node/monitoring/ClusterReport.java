@@ -1,7 +1,6 @@
 package wold.node.monitoring;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,7 +18,6 @@ import wold.routing.Topology;
  * @param preferredLeaderIds by shard, the metadata group included
  * @param followerIds by shard, the other replicas
  * @param moveCount the replicas that are moving to another node
- * @param shedLeaderCountByNode by name, the nodes whose leaders are in another site because they were saturated
  * @param ranges of the data shards, in hash order. The first shard without one is the metadata group
  * @param sites in slot order
  */
@@ -29,14 +27,11 @@ public record ClusterReport(
         List<Integer> preferredLeaderIds,
         List<List<Integer>> followerIds,
         int moveCount,
-        Map<String, Long> shedLeaderCountByNode,
         List<Range> ranges,
         List<Site> sites,
         List<ShardSplit> splits) {
 
     public ClusterReport {
-        // A node of release 0.1.0 omits it.
-        shedLeaderCountByNode = Objects.requireNonNullElse(shedLeaderCountByNode, Map.of());
         // Releases before 0.4.0 omit these.
         ranges = Objects.requireNonNullElse(ranges, List.of());
         splits = Objects.requireNonNullElse(splits, List.of());
@@ -70,7 +65,6 @@ public record ClusterReport(
                                 .toList())
                         .toList(),
                 topology.getMoves().size(),
-                topology.countShedLeaders(),
                 listRanges(topology.getRanges()),
                 topology.getSiteEntries(),
                 topology.getRanges().getSplits());

@@ -5,7 +5,7 @@ import wold.runtime.ResourceMeter.ThreadTimes;
 
 /**
  * Adds to a loop's CPU time its wait for the JVM's own compilers and collector. A new or overloaded JVM would otherwise
- * count as starved, and shed its leaders to a node that then has the same work.
+ * count as starved.
  */
 final class JvmTimeAccount {
     /**

@@ -132,7 +132,7 @@ final class Startup implements Readiness.StartingNode {
     public boolean isLagging() {
         return loops.stream()
                 .anyMatch(
-                        loop -> loop.submitQuery(() -> loop.components.getRaft().isLagging()
+                        loop -> loop.submitQuery(() -> loop.components.isLagging()
                                         || loop.components.getStorage().getPressure()
                                                 == LoopStorage.Pressure.CHECKPOINT_BACKLOG)
                                 .join());

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,8 +46,6 @@ public final class Controller {
     private final long term;
     private final LivenessTracker liveness;
     private final LeaderSiteSelector siteSelector;
-    private final LeaderShedder shedder;
-    private final WeightBalancer weightBalancer;
     private final Set<Move> finishedMoves = new HashSet<>();
     private long nextStepNanos = Long.MIN_VALUE;
     private long nextRefreshNanos;
@@ -60,7 +57,6 @@ public final class Controller {
             MapWriter writer,
             TableTransitions transitions,
             LivenessTracker liveness,
-            LeaderShedder shedder,
             long term) {
         this.context = context;
         this.metadata = metadata;
@@ -68,8 +64,6 @@ public final class Controller {
         tables = new TableMaintenance(context, writer, transitions);
         this.term = term;
         this.liveness = liveness;
-        this.shedder = shedder;
-        weightBalancer = new WeightBalancer(liveness::getHeartbeat);
         // A report is valid until the next heartbeat, so one report alone must not outlast the delay.
         long heartbeatNanos = context.settings()
                 .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
@@ -99,7 +93,6 @@ public final class Controller {
             metadata.refreshMap(_ -> {});
         }
         ClusterMap map = context.getMap();
-        weightBalancer.advanceTime(map.topology(), context.getNanos());
         finishedMoves.retainAll(new HashSet<>(map.topology().getMoves()));
         if (!updating && !planTopology(map).equals(map.topology())) {
             updateTopology();
@@ -118,15 +111,12 @@ public final class Controller {
     }
 
     private Topology planTopology(ClusterMap map) {
-        BitSet shedShards = shedder.planShedShards(map.topology(), context.getNanos());
-        Topology current =
-                weightBalancer.applyWeights(liveness.updateStates(removeFinishedMoves(map.topology()), map.settings()));
+        Topology current = liveness.updateStates(removeFinishedMoves(map.topology()), map.settings());
         Topology topology = removeDrainedNodes(Rebalancer.startMoves(
                 current,
                 liveness::isLive,
                 new DiskBudget(current, liveness::getHeartbeat)::getAvailableReplicaCount,
                 context.settings().maxMovesPerNode(),
-                weightBalancer.getMaxMoveCount(current, context.getNanos()),
                 map.version() + 1));
 
         topology = SplitPlanner.splitForNodes(
@@ -135,12 +125,11 @@ public final class Controller {
                 liveness::canHoldNewGroup,
                 map.getSplitGeneration(),
                 context.loop().clock().getWallMillis());
-        LeaderPlacement leaders = planLeaders(topology, shedShards);
+        LeaderPlacement leaders = planLeaders(topology);
         return leaders.equals(topology.getLeaderPlacement()) ? topology : topology.withLeaderPlacement(leaders);
     }
 
-    /** Other home sites end all shedding. Leaders that are spread over two sites never gather in one. */
-    private LeaderPlacement planLeaders(Topology topology, BitSet shedShards) {
+    private LeaderPlacement planLeaders(Topology topology) {
         LeaderPlacement current = topology.getLeaderPlacement();
         int siteCount = context.getMap()
                 .settings()
@@ -150,13 +139,8 @@ public final class Controller {
                 topology.getSiteEntries(),
                 current.sites().stream().map(topology::getSiteEntry).toList(),
                 (site, otherSite) -> liveness.getRoundTripNanos(topology, site.name(), otherSite.name()),
-                site -> liveness.getUnavailableFraction(topology, site.name()),
-                siteCount == 1 && liveness.isSwapAllowed(),
                 context.getNanos());
-        LeaderPlacement planned = LeaderPlacement.createFromSites(order, siteCount);
-        return planned.withShedShards(current.shedShards()).equals(current)
-                ? current.withShedShards(shedShards)
-                : planned;
+        return LeaderPlacement.createFromSites(order, siteCount);
     }
 
     private Topology removeFinishedMoves(Topology topology) {
@@ -186,15 +170,6 @@ public final class Controller {
             if (!before.hasState(node.getId(), node.state())) {
                 LOGGER.info("node={} is {}", node.member().name(), node.state());
             }
-            NodeEntry previous = before.getNode(node.getId());
-            if (previous != null && previous.weight() != node.weight()) {
-                LOGGER.info("node={} has weight={}", node.member().name(), node.weight());
-            }
-        }
-        if (!before.getLeaderPlacement()
-                .shedShards()
-                .equals(after.getLeaderPlacement().shedShards())) {
-            LOGGER.info("leaders shed by saturated nodes: {}", after.countShedLeaders());
         }
         if (!before.getLeaderSites().equals(after.getLeaderSites())) {
             LOGGER.info("leader site order is {}", after.getLeaderSites());

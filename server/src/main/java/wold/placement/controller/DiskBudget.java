@@ -19,6 +19,7 @@ final class DiskBudget {
     private final IntFunction<@Nullable Heartbeat> getHeartbeat;
     private final Int2IntCounterMap incomingCountByNodeId = new Int2IntCounterMap(0);
     private final Int2IntCounterMap storedCountByNodeId = new Int2IntCounterMap(0);
+    private final Int2IntCounterMap assignedCountByNodeId = new Int2IntCounterMap(0);
     private final double bytesPerReplica;
 
     /** {@code getHeartbeat} returns null for a node that is not live. */
@@ -28,6 +29,7 @@ final class DiskBudget {
         for (int shard : topology.getRanges().streamGroups().toArray()) {
             Arrays.stream(topology.getReplicas(shard)).forEach(storedCountByNodeId::incrementAndGet);
         }
+        storedCountByNodeId.forEach(assignedCountByNodeId::put);
         for (Move move : topology.getMoves()) {
             incomingCountByNodeId.incrementAndGet(topology.getTargetId(move));
             storedCountByNodeId.decrementAndGet(topology.getTargetId(move));
@@ -44,17 +46,17 @@ final class DiskBudget {
         bytesPerReplica = replicaSizes.isEmpty() ? 1 : Math.max(1, replicaSizes.get(replicaSizes.size() / 2));
     }
 
-    /** Returns the replicas that fit besides those that are moving to the node. A silent node has no known limit. */
+    /** Returns the replicas that fit besides those that are moving to the node, or the negated number of those that it must give up. A silent node has no known limit. */
     int getAvailableReplicaCount(int nodeId) {
         Heartbeat heartbeat = getHeartbeat.apply(nodeId);
         if (heartbeat == null) {
             return Integer.MAX_VALUE;
         }
         double storedBytes = (double) heartbeat.disk().storedBytes();
-        // The measurement may precede the last moves.
-        double availableBytes =
-                MAX_USED_FRACTION * (storedBytes + (double) heartbeat.disk().freeBytes())
-                        - Math.max(storedBytes, bytesPerReplica * storedCountByNodeId.get(nodeId));
-        return (int) Math.max(0, availableBytes / bytesPerReplica - incomingCountByNodeId.get(nodeId));
+        double maxBytes = MAX_USED_FRACTION * (storedBytes + (double) heartbeat.disk().freeBytes());
+        // The measurement may precede the last moves, so only the map's count makes the node give up replicas.
+        double unassignedCount = maxBytes / bytesPerReplica - assignedCountByNodeId.get(nodeId);
+        double availableBytes = maxBytes - Math.max(storedBytes, bytesPerReplica * storedCountByNodeId.get(nodeId));
+        return (int) Math.min(unassignedCount, Math.max(0, availableBytes / bytesPerReplica - incomingCountByNodeId.get(nodeId)));
     }
 }

@@ -4,24 +4,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongBiFunction;
 import wold.routing.Site;
 
 /**
  * Orders the sites by {@link Site#LEADER_ORDER}, and equal ones by the round trip of their quorum. That is the round trip to the
- * nearest other site, so the two nearest sites tie and come first, in slot order. The first two are swapped while the first cannot lead many
- * shards, because those lead from the second anyway, and a transaction with leaders in two sites holds its marks longer.
+ * nearest other site, so the two nearest sites tie and come first, in slot order.
  */
 final class LeaderSiteSelector {
     private static final long TIE_NANOS = MILLISECONDS.toNanos(3);
     private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(5);
     private static final int MIN_GAIN_PERCENT = 15;
-
-    /** Up to this share of the shards, which is one node of four, only their own leaders move (journal/leader-changes.md). */
-    static final double MIN_UNAVAILABLE_FRACTION = 0.3;
-    /** In a busy cluster a few replicas are behind at any time, which must not prevent the return to the preferred order. */
-    private static final double RETURN_TOLERANCE_FRACTION = 0.01;
 
     private final long delayNanos;
     private List<Site> proposal = List.of();
@@ -36,17 +29,14 @@ final class LeaderSiteSelector {
      *
      * @param sites in slot order
      * @param roundTripNanos between two sites; 0 if it is not known, as when one of them is down
-     * @param unavailableFraction the share of the shards that a site could not lead
      */
     List<Site> selectOrder(
             List<Site> sites,
             List<Site> current,
             ToLongBiFunction<Site, Site> roundTripNanos,
-            ToDoubleFunction<Site> unavailableFraction,
-            boolean isSwapAllowed,
             long nowNanos) {
         List<Site> nearest = findNearestPair(sites, current, roundTripNanos);
-        List<Site> best = isSwapAllowed ? orderPair(sites, nearest, unavailableFraction) : nearest;
+        List<Site> best = orderPair(sites, nearest);
         if (!best.equals(proposal)) {
             proposal = best;
             proposalSinceNanos = nowNanos;
@@ -54,15 +44,10 @@ final class LeaderSiteSelector {
         return nowNanos - proposalSinceNanos >= delayNanos ? best : current;
     }
 
-    private static List<Site> orderPair(
-            List<Site> sites, List<Site> order, ToDoubleFunction<Site> unavailableFraction) {
-        Site first = order.get(0);
-        Site second = order.get(1);
-        double excess = unavailableFraction.applyAsDouble(first) - unavailableFraction.applyAsDouble(second);
-        boolean swap = excess > MIN_UNAVAILABLE_FRACTION
-                || (excess >= -RETURN_TOLERANCE_FRACTION
-                        && Site.LEADER_ORDER.thenComparingInt(sites::indexOf).compare(second, first) < 0);
-        return swap ? List.of(second, first, order.get(2)) : order;
+    private static List<Site> orderPair(List<Site> sites, List<Site> order) {
+        return Site.LEADER_ORDER.thenComparingInt(sites::indexOf).compare(order.get(1), order.get(0)) < 0
+                ? List.of(order.get(1), order.get(0), order.get(2))
+                : order;
     }
 
     private static List<Site> findNearestPair(

@@ -7,14 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.ClusterSettings;
 import wold.metadata.ControlMessage.Heartbeat;
 import wold.metadata.ControlMessage.ReplacementTimers;
-import wold.metadata.Health;
 import wold.metadata.PlacementSettings;
-import wold.routing.Move;
 import wold.routing.NodeEntry;
 import wold.routing.NodeEntry.State;
 import wold.routing.Topology;
@@ -30,14 +27,10 @@ public final class LivenessTracker {
     /** Shortens the delay for a node after whose last heartbeat a new one has joined its site, presumably to replace it. */
     private static final int SUCCESSOR_SPEEDUP = 6;
 
-    /** Below the lag at which a follower reports that it cannot lead. */
-    private static final int HIGH_LAG_MILLIS = 30;
-
     private record Arrival(long firstNanos, long nanos, Heartbeat heartbeat) {}
 
     private final PlacementSettings settings;
 
-    private final SwapBackoff swapBackoff = new SwapBackoff();
     private final Map<Integer, Arrival> arrivalByNodeId = new HashMap<>();
 
     /** For how long a node has been silent while its site had a live node to take over. */
@@ -51,61 +44,6 @@ public final class LivenessTracker {
     public LivenessTracker(PlacementSettings settings, long startNanos) {
         this.settings = settings;
         this.lastAdvanceNanos = startNanos;
-    }
-
-    /**
-     * Returns the share of the shards that {@code site} could not lead. Saturation or missing heartbeats can keep leaders from moving
-     * to a site, but only the reports of the shards' leaders make them leave one: a node whose
-     * heartbeats are lost on the way here may be serving normally.
-     */
-    double getUnavailableFraction(Topology topology, String site) {
-        int siteIndex = topology.getSites().indexOf(site);
-        int unreadyCount = arrivalByNodeId.values().stream()
-                .filter(arrival -> arrival.nanos() >= liveThresholdNanos)
-                .mapToInt(arrival ->
-                        arrival.heartbeat().health().unreadyCountBySite().get(siteIndex))
-                .sum();
-        boolean isFirstSite = site.equals(topology.getLeaderSites().getFirst());
-        int unavailableCount = isFirstSite
-                ? excludeLaggingNodes(topology, site, unreadyCount)
-                : Math.max(unreadyCount, countShardsWithout(topology, site, this::isResponsive));
-        return (double) unavailableCount / topology.getRanges().streamGroups().count();
-    }
-
-    /**
-     * A node that runs but lags loses only its own leaders, also if a failover has moved them before {@link LeaderShedder} could.
-     * Leading may be the cause of the lag, which the other site would then have too.
-     */
-    private int excludeLaggingNodes(Topology topology, String site, int unreadyCount) {
-        int laggingCount = countShardsWithout(topology, site, nodeId -> {
-            Health health = getHealth(nodeId);
-            return health == null || health.lagMillis() < HIGH_LAG_MILLIS;
-        });
-        int silentCount = countShardsWithout(topology, site, this::isLive);
-        return Math.max(unreadyCount - laggingCount, Math.min(unreadyCount, silentCount));
-    }
-
-    /** Returns whether the first two sites may be swapped now. */
-    boolean isSwapAllowed() {
-        return swapBackoff.isSwapAllowed();
-    }
-
-    /** Counts the shards that have no voter in {@code site} that satisfies {@code isFit}. */
-    private static int countShardsWithout(Topology topology, String site, IntPredicate isFit) {
-        int[][] voterIdsByShard = topology.copyReplicas();
-        for (Move move : topology.getMoves().reversed()) {
-            voterIdsByShard[move.shard()][move.slot()] = move.sourceId();
-        }
-        int unavailableCount = 0;
-        for (int shard : topology.getRanges().streamGroups().toArray()) {
-            int[] voterIds = voterIdsByShard[shard];
-            boolean available = false;
-            for (int slot = 0; slot < voterIds.length; slot++) {
-                available |= topology.getSlotSite(slot).equals(site) && isFit.test(voterIds[slot]);
-            }
-            unavailableCount += available ? 0 : 1;
-        }
-        return unavailableCount;
     }
 
     public void recordHeartbeat(int nodeId, Heartbeat heartbeat, long nowNanos) {
@@ -153,14 +91,6 @@ public final class LivenessTracker {
         lastAdvanceNanos = nowNanos;
         observedNanos += elapsedNanos;
 
-        String firstSite = topology.getLeaderSites().getFirst();
-        double silentFraction = (double) countShardsWithout(topology, firstSite, this::isLive)
-                / topology.getRanges().streamGroups().count();
-        swapBackoff.advanceTime(
-                topology.getSiteEntries(),
-                topology.getSiteEntry(firstSite),
-                silentFraction > LeaderSiteSelector.MIN_UNAVAILABLE_FRACTION,
-                nowNanos);
         replaceableNanosByNodeId.keySet().removeIf(nodeId -> !topology.hasState(nodeId, State.ACTIVE));
         for (String site : topology.getSites()) {
             Arrays.stream(topology.getHolderIds(site))
@@ -188,18 +118,6 @@ public final class LivenessTracker {
     Heartbeat getHeartbeat(int nodeId) {
         Arrival arrival = arrivalByNodeId.get(nodeId);
         return arrival != null && isLive(nodeId) ? arrival.heartbeat() : null;
-    }
-
-    /** Returns null unless the node is live. */
-    public @Nullable Health getHealth(int nodeId) {
-        Heartbeat heartbeat = getHeartbeat(nodeId);
-        return heartbeat == null ? null : heartbeat.health();
-    }
-
-    /** A node that leads may be saturated by a failover's backlog, which is no reason to keep the leaders split. */
-    private boolean isResponsive(int nodeId) {
-        Health health = getHealth(nodeId);
-        return health != null && (health.isResponsive() || health.leaderCount() > 0);
     }
 
     /** Marks silent nodes DEAD and returned nodes ACTIVE. Returns {@code topology} itself if no state changes. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -19,12 +18,12 @@ import wold.routing.NodeEntry.State;
 import wold.routing.Topology;
 
 /**
- * Starts the moves that empty the nodes that are not ACTIVE and give the others shares of each slot in proportion to their weights. It moves
+ * Starts the moves that empty the nodes that are not ACTIVE and give the others equal shares of each slot, as far as their disks allow. It moves
  * only a node's excess, from one end of its range, and to as few nodes as possible, because each replica peer costs packets.
  */
 final class Rebalancer {
     /** Bounds the size of the map. */
-    static final int MAX_MOVES = 4096;
+    private static final int MAX_MOVES = 4096;
 
     /**
      * Divides {@code maxMovesPerNode} for a move whose source is live. Such a move restores no redundancy, but its
@@ -46,7 +45,7 @@ final class Rebalancer {
     private final List<Reassignment> reassignments = new ArrayList<>();
 
     private final IntUnaryOperator getAvailableReplicaCount;
-    private final Int2IntCounterMap plannedCountByTargetId = new Int2IntCounterMap(0);
+    private final Int2IntCounterMap plannedGrowthByNodeId = new Int2IntCounterMap(0);
 
     private Rebalancer(Topology topology, IntUnaryOperator getAvailableReplicaCount) {
         this.getAvailableReplicaCount = getAvailableReplicaCount;
@@ -59,7 +58,7 @@ final class Rebalancer {
      * Returns {@code topology} itself if there is nothing to change.
      *
      * @param isLive whether a node can be the target of a new move
-     * @param getAvailableReplicaCount how many more replicas fit a node's disk
+     * @param getAvailableReplicaCount how many more replicas fit a node's disk; negative if it has too many
      * @param mapVersion the version of the map that will hold the result
      */
     static Topology startMoves(
@@ -67,7 +66,6 @@ final class Rebalancer {
             IntPredicate isLive,
             IntUnaryOperator getAvailableReplicaCount,
             int maxMovesPerNode,
-            int maxTotalMoveCount,
             long mapVersion) {
         Rebalancer rebalancer = new Rebalancer(topology, getAvailableReplicaCount);
         for (int slot = 0; slot < topology.getSlotCount(); slot++) {
@@ -75,7 +73,7 @@ final class Rebalancer {
         }
         return rebalancer.reassignments.isEmpty() && topology.getMoves().isEmpty()
                 ? rebalancer.swapSlots()
-                : rebalancer.startReassignments(isLive, maxMovesPerNode, maxTotalMoveCount, mapVersion);
+                : rebalancer.startReassignments(isLive, maxMovesPerNode, mapVersion);
     }
 
     /**
@@ -117,12 +115,13 @@ final class Rebalancer {
             int shard = shards[slot < Topology.SITE_COUNT ? shards.length - 1 - index : index];
             int ownerId = plannedReplicas[shard][slot];
             boolean isRepair = !topology.hasState(ownerId, State.ACTIVE);
-            if (excessByNodeId.get(ownerId) <= 0 || (!isRepair && needsRepair(shard, slot))) {
+            boolean lacksSpace = plannedGrowthByNodeId.get(ownerId) > getAvailableReplicaCount.applyAsInt(ownerId);
+            if ((excessByNodeId.get(ownerId) <= 0 && !lacksSpace) || (!isRepair && needsRepair(shard, slot))) {
                 continue;
             }
-            IntPredicate isEligible = id -> canHold(shard, slot, id)
+            IntPredicate isEligible = id -> id != ownerId && canHold(shard, slot, id)
                     && (topology.isCandidate(shard, id)
-                            || plannedCountByTargetId.get(id) < getAvailableReplicaCount.applyAsInt(id));
+                            || plannedGrowthByNodeId.get(id) < getAvailableReplicaCount.applyAsInt(id));
             int targetId = Arrays.stream(receiverIds)
                     .filter(id -> excessByNodeId.get(id) < 0 && isEligible.test(id))
                     .boxed()
@@ -131,7 +130,7 @@ final class Rebalancer {
                                     .count())
                             .thenComparingInt(id -> Math.abs(excessByNodeId.get(ownerId) + excessByNodeId.get(id))))
                     .orElse(ownerId);
-            if (targetId == ownerId && isRepair) {
+            if (targetId == ownerId && (isRepair || lacksSpace)) {
                 targetId = Arrays.stream(nodeIds)
                         .filter(isEligible)
                         .boxed()
@@ -141,7 +140,8 @@ final class Rebalancer {
             if (targetId != ownerId) {
                 excessByNodeId.decrementAndGet(ownerId);
                 excessByNodeId.incrementAndGet(targetId);
-                plannedCountByTargetId.incrementAndGet(targetId);
+                plannedGrowthByNodeId.decrementAndGet(ownerId);
+                plannedGrowthByNodeId.incrementAndGet(targetId);
                 plannedReplicas[shard][slot] = targetId;
                 listLinks(shard, slot, targetId).forEach(links::add);
                 reassignments.add(new Reassignment(shard, slot, targetId, isRepair));
@@ -162,25 +162,17 @@ final class Rebalancer {
         for (int shard : shards) {
             excessByNodeId.incrementAndGet(plannedReplicas[shard][slot]);
         }
-        long totalWeight = Arrays.stream(nodeIds).mapToLong(this::getWeight).sum();
-        int remainderCount = shards.length;
         for (int nodeId : nodeIds) {
-            int shareCount = (int) (shards.length * getWeight(nodeId) / totalWeight);
-            excessByNodeId.addAndGet(nodeId, -shareCount);
-            remainderCount -= shareCount;
+            excessByNodeId.addAndGet(nodeId, -shards.length / nodeIds.length);
         }
         Arrays.stream(nodeIds)
                 .boxed()
                 .sorted(Comparator.<Integer>comparingInt(id -> -excessByNodeId.get(id))
                         // Consecutive ids share a machine, which must not receive all the replicas of a dead one.
                         .thenComparingInt(id -> id * GOLDEN_RATIO_MULTIPLIER))
-                .limit(remainderCount)
+                .limit(shards.length % Math.max(1, nodeIds.length))
                 .forEach(excessByNodeId::decrementAndGet);
         return excessByNodeId;
-    }
-
-    private long getWeight(int nodeId) {
-        return Objects.requireNonNull(topology.getNode(nodeId)).weight();
     }
 
     /** Returns whether the site's other replica awaits a repair, whose only target a balancing move could take. */
@@ -199,7 +191,7 @@ final class Rebalancer {
     }
 
     private Topology startReassignments(
-            IntPredicate isLive, int maxMovesPerNode, int maxTotalMoveCount, long mapVersion) {
+            IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
         Int2IntCounterMap moveCountByTargetId = new Int2IntCounterMap(0);
         IntHashSet movingShards = new IntHashSet();
         for (Move move : topology.getMoves()) {
@@ -217,7 +209,7 @@ final class Rebalancer {
             boolean unblocksMove = !isSourceLive && previouslyMovingShards.contains(next.shard());
             if (isLive.test(next.targetId())
                     && (moveCountByTargetId.get(next.targetId()) < maxMoveCount || unblocksMove)
-                    && (movingShards.contains(next.shard()) ? next.isRepair() : moves.size() < maxTotalMoveCount)) {
+                    && (movingShards.contains(next.shard()) ? next.isRepair() : moves.size() < MAX_MOVES)) {
                 if (!movingShards.add(next.shard())) {
                     retargetMoves(moves, next, mapVersion);
                 }

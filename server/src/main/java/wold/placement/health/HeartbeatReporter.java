@@ -1,5 +1,7 @@
 package wold.placement.health;
 
+import wold.runtime.ResourceMeter.DiskUsage;
+import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -45,19 +47,19 @@ public final class HeartbeatReporter {
     }
 
     /** Called on one loop of the node. */
-    public void startHeartbeats(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
+    public void startHeartbeats(HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
         context.scheduleWithJitter(
-                context.settings().heartbeatIntervalNanos(), () -> repeatHeartbeat(collector, health, isDiskFull));
+                context.settings().heartbeatIntervalNanos(), () -> repeatHeartbeat(collector, getDiskUsage, isDiskFull));
     }
 
-    private void repeatHeartbeat(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
+    private void repeatHeartbeat(HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
         long intervalNanos = context.settings()
                 .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
-        context.scheduleOnce(intervalNanos, () -> repeatHeartbeat(collector, health, isDiskFull));
-        sendHeartbeat(collector, health, isDiskFull);
+        context.scheduleOnce(intervalNanos, () -> repeatHeartbeat(collector, getDiskUsage, isDiskFull));
+        sendHeartbeat(collector, getDiskUsage, isDiskFull);
     }
 
-    private void sendHeartbeat(HeartbeatCollector collector, HealthMonitor health, BooleanSupplier isDiskFull) {
+    private void sendHeartbeat(HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
         Topology topology = context.getTopology();
         if (topology.hasMember(context.self())
                 && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {
@@ -65,9 +67,8 @@ public final class HeartbeatReporter {
                     topology.getSites().stream()
                             .map(site -> measureRoundTripNanos(topology, site))
                             .toList(),
-                    health.getNodeHealth(),
-                    health.getDiskUsage(),
-                    isDiskFull.getAsBoolean() || health.getDiskUsage().getUsedPercent() >= NEARLY_FULL_PERCENT));
+                    getDiskUsage.get(),
+                    isDiskFull.getAsBoolean() || getDiskUsage.get().getUsedPercent() >= NEARLY_FULL_PERCENT));
         }
     }
 

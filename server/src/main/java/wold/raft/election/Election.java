@@ -33,7 +33,7 @@ public final class Election {
 
     /** The candidate's vote, a voter's vote and the leader's first entry, plus slack. */
     private static final int SYNCS_PER_ELECTION = 4;
-    /** The stagger intervals by which a voter that is not starved precedes a starved one. */
+    /** The stagger intervals by which a voter that is not slow precedes a slow one. */
     private static final int LOW_PRIORITY_STAGGER_COUNT = 2;
 
     /**
@@ -87,8 +87,8 @@ public final class Election {
     }
 
     /**
-     * Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. A starved replica
-     * then campaigns with low priority at first. A longer wait would only delay the election if all voters are starved.
+     * Waits one stagger interval for each live voter that is preferred, other than {@code lostLeaderId}. A slow replica
+     * then campaigns with low priority at first. A longer wait would only delay the election if all voters are slow.
      */
     public void scheduleCampaign(int lostLeaderId) {
         int precedingCount = 0;
@@ -107,8 +107,8 @@ public final class Election {
             campaignNanos += Math.max(0, START_SKEW_HEARTBEATS * loop.settings.heartbeatNanos() - loop.nowNanos);
         }
         // Every loop is slow while it starts, so its lag does not cancel a first election.
-        boolean delaysClients = lostLeaderId != NO_NODE && loop.eligibility.delaysClients();
-        lowPriorityUntilNanos = delaysClients ? campaignNanos + LOW_PRIORITY_STAGGER_COUNT * getStaggerNanos() : 0;
+        boolean isSlow = lostLeaderId != NO_NODE && loop.delay.isSlowCandidate();
+        lowPriorityUntilNanos = isSlow ? campaignNanos + LOW_PRIORITY_STAGGER_COUNT * getStaggerNanos() : 0;
         group.requestTicks();
     }
 
@@ -130,6 +130,7 @@ public final class Election {
                 && group.follower.getMatchIndex() >= order.lastIndex()
                 && group.storage.isSynced()
                 && canCampaign()) {
+            loop.delay.recordReceivedLeader(loop.nowNanos);
             startElection();
         }
     }
@@ -160,7 +161,7 @@ public final class Election {
             return;
         }
         if (request.isPreVote()
-                && (isVoteInProgress() || (request.isLowPriority() && !loop.eligibility.delaysClients()))) {
+                && (isVoteInProgress() || (request.isLowPriority() && !loop.delay.isSlowCandidate()))) {
             return;
         }
         int order = group.log.compareEnd(request.lastTerm(), request.lastIndex());

@@ -9,7 +9,6 @@ import wold.raft.RaftLoop;
 import wold.raft.ShardPlacement;
 import wold.raft.replication.Leader;
 import wold.raft.replication.Progress;
-import wold.runtime.LeaderEligibility;
 
 /** Takes one step toward the desired voters and the preferred leader. The configuration must be committed. */
 public final class Reconciler {
@@ -21,6 +20,7 @@ public final class Reconciler {
     private final List<Integer> voters;
     private final List<Integer> learners;
     private final List<Integer> desiredVoters;
+    private final LeaderSelector selector;
 
     /** An older placement version would undo a finished move, and add a node that may have been stopped. */
     private final boolean isPlacementStale;
@@ -34,6 +34,7 @@ public final class Reconciler {
         this.isPlacementStale =
                 loop.placement.getVersion() < group.getConfiguration().placementVersion();
         this.desiredVoters = findDesiredVoters();
+        this.selector = new LeaderSelector(group, leader, desiredVoters);
     }
 
     /** Requires {@link Leader#isReconciliationDue}. */
@@ -47,36 +48,29 @@ public final class Reconciler {
         }
     }
 
-    /** Returns whether no step can become due until the placement changes or the node shuts down. */
+    /** Returns whether no step can become due until the placement changes, the loop becomes slow or the node shuts down. */
     private boolean isSettled() {
-        long ownRank = getRank(loop.nodeId);
         return !loop.isShuttingDown
-                && !loop.requiresHandover()
+                && !loop.delay.isSlowLeader()
                 && learners.isEmpty()
                 && group.getConfiguration().exchangedVoters().isEmpty()
                 && voters.equals(desiredVoters)
                 && voters.contains(loop.nodeId)
-                && voters.stream().allMatch(nodeId -> getRank(nodeId) >= ownRank);
+                && !selector.hasPreferredVoter();
     }
 
     private void takeStep() {
-        if (yieldsToAnyVoter() && transferLeadership(true)) {
+        if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
+            selector.transferToCheapest();
             return;
         }
-        if (loop.isShuttingDown || !voters.contains(loop.nodeId)) {
-            transferLeadership(true);
-        } else if (!isPlacementStale && !changeMembers() && desiredVoters.contains(loop.nodeId)) {
-            transferLeadership(false);
+        boolean isPlaced = !isPlacementStale && desiredVoters.contains(loop.nodeId);
+        if (loop.delay.isSlowLeader() && selector.transferIfCheaper(isPlaced)) {
+            return;
         }
-    }
-
-    /** Only the controller moves a starved loop's leaders to the last voter, which is in the third site. */
-    private boolean yieldsToAnyVoter() {
-        return loop.requiresHandover()
-                && Arrays.stream(leader.members)
-                        .filter(member -> loop.eligibility != LeaderEligibility.STARVED
-                                || getRank(member.nodeId) < voters.size() - 1)
-                        .anyMatch(member -> member.canLead() && loop.eligibility.yieldsTo(member.getEligibility()));
+        if (!isPlacementStale && !changeMembers() && isPlaced) {
+            selector.transferIfCheaper(true);
+        }
     }
 
     /** Returns the current voters unless placement names a different set that is allowed. */
@@ -131,7 +125,7 @@ public final class Reconciler {
             }
         }
         // The next leader demotes this one, so that the group is never without a leader.
-        return !candidates.isEmpty() && transferLeadership(true);
+        return !candidates.isEmpty() && selector.transferToCheapest();
     }
 
     private boolean promoteLearner() {
@@ -192,40 +186,6 @@ public final class Reconciler {
         return nodeIds.stream()
                 .filter(nodeId -> !desiredVoters.contains(nodeId))
                 .toList();
-    }
-
-    /** Unless {@code isRequired}, transfers only to a desired voter of a better rank that is ready for it. */
-    private boolean transferLeadership(boolean isRequired) {
-        Progress best = null;
-        long bestRank = isRequired ? Long.MAX_VALUE : getRank(loop.nodeId);
-        for (Progress member : leader.members) {
-            long rank = getRank(member.nodeId) + (member.getEligibility().delaysClients() ? 2L << Integer.SIZE : 0);
-            if (member.canLead() && (isRequired || isReady(member)) && rank < bestRank) {
-                best = member;
-                bestRank = rank;
-            }
-        }
-        boolean isPaced = !leader.isIdle()
-                && (loop.isShuttingDown || loop.eligibility == LeaderEligibility.FULL_DISK || !isRequired);
-        if (best != null
-                && (!isPaced || best.peer.transferPacer.tryAcquireTransfer(loop.placement.isShed(group.shard), best))) {
-            leader.transfer.start(best);
-        }
-        return best != null;
-    }
-
-    /** A busy shard first finishes the transactions that its failover has delayed. */
-    private boolean isReady(Progress member) {
-        long heartbeatNanos = loop.settings.heartbeatNanos();
-        return member.peer.getStableNanos() >= heartbeatNanos
-                && (leader.isIdle()
-                        || (!member.isWarmingUp() && loop.nowNanos - leader.electedAtNanos >= heartbeatNanos));
-    }
-
-    /** Voters that are about to leave rank after all others. */
-    private long getRank(int nodeId) {
-        return loop.placement.getLeaderRank(group.shard, nodeId)
-                + (desiredVoters.contains(nodeId) ? 0 : 1L << Integer.SIZE);
     }
 
     private boolean isCaughtUp(int nodeId) {

@@ -237,8 +237,7 @@ public final class Follower {
                 .writeVarint((group.isRecovering() ? RaftMessage.RECOVERING_FLAG : 0)
                         | (isBusy ? RaftMessage.BUSY_FLAG : 0)
                         | getDiskFlags()
-                        | (loop.eligibility.ordinal() << RaftMessage.ELIGIBILITY_SHIFT)
-                        | (loop.isLagging() ? RaftMessage.LAGGING_FLAG : 0)
+                        | (loop.loadReportCode << RaftMessage.LOAD_REPORT_SHIFT)
                         | (loop.isUncompiled() ? RaftMessage.UNCOMPILED_FLAG : 0)
                         | (loop.isWarmingUp ? RaftMessage.WARMING_UP_FLAG : 0))
                 .writeVarint(group.diskFence.getOwnEpoch());

@@ -14,7 +14,6 @@ import wold.raft.log.Configuration;
 import wold.raft.log.RaftLog;
 import wold.raft.recovery.ConclusiveReplies;
 import wold.runtime.Invariants;
-import wold.runtime.LeaderEligibility;
 
 /**
  * A group's leadership in one term. An entry is sent when it is written to the WAL, so the leader's sync overlaps with
@@ -88,6 +87,7 @@ public final class Leader {
         this.firstIndex = writtenIndex + 1;
         this.idleCheckIndex = firstIndex;
         this.transfer = new LeaderTransfer(group, this);
+        loop.leaderCount++;
     }
 
     /** The voters' ballots tell where their logs end, which saves a round trip to those that are behind. */
@@ -153,7 +153,7 @@ public final class Leader {
         isQuorumReserveLow = needsFullVoters && hasLowReserve;
         for (Progress member : members) {
             member.limitDiskUse(
-                    member.isVoter() && (needsFullVoters || loop.eligibility == LeaderEligibility.BLOCKED_DISK),
+                    member.isVoter() && (needsFullVoters || loop.delay.isDiskBlocked()),
                     deletionIndex);
         }
     }
@@ -461,7 +461,7 @@ public final class Leader {
         return isServing
                 && (loop.placement.getVersion() != settledPlacementVersion
                         || loop.isShuttingDown
-                        || loop.requiresHandover())
+                        || loop.delay.isSlowLeader())
                 && !isTransferring
                 && group.isConfigurationCommitted();
     }
@@ -477,6 +477,10 @@ public final class Leader {
                     group.shard, group.getCommitIndex(), writtenIndex);
         }
         isClosed = true;
+        loop.leaderCount--;
+        if (!isTransferring) {
+            loop.delay.recordLostLeader(loop.nowNanos);
+        }
         if (isServing) {
             isServing = false;
             group.applier.notifyServing(false);

@@ -32,14 +32,16 @@ public final class LeaderTransfer {
         return isLogFrozen;
     }
 
-    /** Does nothing shortly after a failed transfer. */
+    /** Returns false shortly after a failed transfer. */
+    public boolean canStart() {
+        return loop.nowNanos >= nextAttemptNanos;
+    }
+
     public void start(Progress newTarget) {
-        if (loop.nowNanos >= nextAttemptNanos) {
-            target = newTarget;
-            leader.isTransferring = true;
-            leader.expediteEntries();
-            group.requestTicks();
-        }
+        target = newTarget;
+        leader.isTransferring = true;
+        leader.expediteEntries();
+        group.requestTicks();
     }
 
     public void tick() {

@@ -1,20 +1,17 @@
 package wold.raft.replication;
 
+import wold.raft.leadership.Successor;
 import java.util.ArrayDeque;
 import wold.codec.DecodingException;
 import wold.raft.RaftLoop;
 
 /** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */
 public final class Peer {
-
-    /** A process replays, catches up and compiles for up to this many heartbeat intervals. */
-    private static final int STARTUP_HEARTBEATS = 30;
-
     /** The number of message addresses. */
     private static final int MAX_LOOP_COUNT = 1 << 16;
 
     public final int nodeId;
-    public final TransferPacer transferPacer;
+    public final Successor successor = new Successor();
     final ArrayDeque<Progress> catchUpQueue = new ArrayDeque<>();
 
     private final RaftLoop loop;
@@ -25,7 +22,6 @@ public final class Peer {
     private boolean isSuspected;
     private long incarnation;
     private long changeNanos;
-    private long incarnationNanos;
     private long useNanos;
     private long monitoringStartNanos;
     /** For how long another member had not reached the peer at {@code monitoringStartNanos}, or 0. */
@@ -38,12 +34,10 @@ public final class Peer {
     public Peer(RaftLoop loop, int nodeId) {
         this.loop = loop;
         this.nodeId = nodeId;
-        this.transferPacer = new TransferPacer(loop);
         this.awaitedBatchByLoop = new long[loop.context.loopCount()];
         this.isSuspected = loop.peerStatus.isSuspected(nodeId);
         this.incarnation = loop.peerStatus.getIncarnation(nodeId);
         this.changeNanos = loop.nowNanos;
-        this.incarnationNanos = loop.nowNanos;
         this.monitoringStartNanos = loop.nowNanos;
     }
 
@@ -119,7 +113,6 @@ public final class Peer {
         if (newIncarnation != 0 && newIncarnation != incarnation) {
             change = incarnation == 0 ? change : Change.RESTARTED;
             incarnation = newIncarnation;
-            incarnationNanos = loop.nowNanos;
         }
         if (change != Change.NONE) {
             changeNanos = loop.nowNanos;
@@ -156,11 +149,6 @@ public final class Peer {
     /** Returns the time since the peer was last suspected, cleared or restarted. */
     public long getStableNanos() {
         return loop.nowNanos - changeNanos;
-    }
-
-    /** Returns whether the peer's process started so recently that its lag is expected to end. */
-    boolean isRecentlyStarted() {
-        return loop.nowNanos - incarnationNanos < STARTUP_HEARTBEATS * loop.settings.heartbeatNanos();
     }
 
     /** Returns the time after which a request to this peer is presumed lost. */

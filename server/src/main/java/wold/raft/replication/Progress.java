@@ -6,7 +6,6 @@ import wold.raft.RaftGroup;
 import wold.raft.RaftLoop;
 import wold.raft.RaftMessage;
 import wold.raft.log.RaftLog;
-import wold.runtime.LeaderEligibility;
 
 /** The leader's replication to one other member. */
 public final class Progress {
@@ -154,25 +153,12 @@ public final class Progress {
         return isVoter() && leader.lacksCaughtUpQuorum();
     }
 
-    /** A rejection reports a full disk too, and a paused member may send nothing else. */
-    public LeaderEligibility getEligibility() {
-        LeaderEligibility eligibility = LeaderEligibility.fromOrdinal(flags >> RaftMessage.ELIGIBILITY_SHIFT);
-        return isDiskFull() ? eligibility.selectWorse(LeaderEligibility.FULL_DISK) : eligibility;
-    }
-
-    /** A member that would delay clients can only replace a leader that yields to it. */
     public boolean canLead() {
-        return isVoter()
-                && (flags & (RaftMessage.RECOVERING_FLAG | RaftMessage.BUSY_FLAG)) == 0
-                && isCaughtUp()
-                && (!getEligibility().delaysClients()
-                        || loop.eligibility.yieldsTo(getEligibility())
-                        || (loop.isShuttingDown && getEligibility() != LeaderEligibility.BLOCKED_DISK));
+        return isVoter() && (flags & (RaftMessage.RECOVERING_FLAG | RaftMessage.BUSY_FLAG)) == 0 && isCaughtUp();
     }
 
-    /** Returns whether the member lags because its node has just started, in which case the lag is temporary. */
     public boolean isWarmingUp() {
-        return (flags & RaftMessage.WARMING_UP_FLAG) != 0 || (isLagging() && peer.isRecentlyStarted());
+        return (flags & RaftMessage.WARMING_UP_FLAG) != 0;
     }
 
     boolean isReserveLow() {
@@ -187,12 +173,8 @@ public final class Progress {
         return (flags & RaftMessage.DISK_FULL_FLAG) != 0;
     }
 
-    boolean isUncompiled() {
+    public boolean isUncompiled() {
         return (flags & RaftMessage.UNCOMPILED_FLAG) != 0;
-    }
-
-    boolean isLagging() {
-        return (flags & RaftMessage.LAGGING_FLAG) != 0;
     }
 
     /** A leader whose disk is stalled sends nothing, so that its followers time out. {@link #checkTimeouts} resumes. */
@@ -224,6 +206,7 @@ public final class Progress {
     void recordAcknowledgement(long index, long round, int newFlags) {
         replyNanos = loop.nowNanos;
         flags = newFlags;
+        peer.successor.recordReport(loop.nowNanos, newFlags >>> RaftMessage.LOAD_REPORT_SHIFT);
         if (isRecovering()) {
             quorumIndex = 0;
         } else {

@@ -41,8 +41,6 @@ class QuarantineCleanerTest {
                 0,
                 0,
                 0,
-                List.of(),
-                List.of(),
                 waitReason,
                 PeerStatus.NO_NODE,
                 false);

@@ -29,7 +29,8 @@ class LeaderSiteSelectorTest {
         "abc, 80, 42, 40, acb",
         "abc, 44, 40, 40, abc",
         "abc, 110, 100, 100, abc",
-        "abc, 0, 60, 40, abc"
+        "abc, 0, 60, 40, abc",
+        "bac, 0, 0, 80, abc"
     })
     void putsNearestPairFirstIfGainIsClear(String current, int abMillis, int acMillis, int bcMillis, String expected) {
         selectOrder(current, abMillis, acMillis, bcMillis, 0);
@@ -43,27 +44,6 @@ class LeaderSiteSelectorTest {
         assertThat(selectOrder("abc", 40, 60, 80, 50)).isEqualTo("abc");
         assertThat(selectOrder("abc", 80, 60, 40, 100)).isEqualTo("abc");
         assertThat(selectOrder("abc", 80, 60, 40, 200)).isEqualTo("bca");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "abc, 0.5, 0, bac",
-        "abc, 0.04, 0, abc",
-        "abc, 0.5, 0.5, abc",
-        "bac, 0.04, 0, bac",
-        "bac, 0, 0, abc",
-        "bac, 0.1, 0.5, abc"
-    })
-    void swapsPairWhileFirstSiteLacksManyReplicas(String current, double aFraction, double bFraction, String expected) {
-        List<Site> order = new LeaderSiteSelector(0)
-                .selectOrder(
-                        sites,
-                        parseOrder(current),
-                        (_, _) -> 0,
-                        site -> Map.of("a", aFraction, "b", bFraction).get(site.name()),
-                        true,
-                        0);
-        assertThat(formatOrder(order)).isEqualTo(expected);
     }
 
     /** Each entry is name:leaderPriority:capacity, in slot order. */
@@ -109,8 +89,6 @@ class LeaderSiteSelectorTest {
                 parseOrder(current),
                 (site, other) -> MILLISECONDS.toNanos(millisByPair.get(
                         Stream.of(site.name(), other.name()).sorted().collect(Collectors.joining()))),
-                _ -> 0,
-                true,
                 nowNanos);
         return formatOrder(order);
     }

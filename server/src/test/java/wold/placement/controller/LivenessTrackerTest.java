@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import wold.metadata.ClusterSettings;
 import wold.metadata.ControlMessage;
-import wold.metadata.Health;
 import wold.metadata.PlacementSettings;
 import wold.routing.NodeEntry;
 import wold.routing.Topologies;
@@ -56,7 +55,7 @@ class LivenessTrackerTest {
                 tracker.recordHeartbeat(
                         nodeId,
                         new ControlMessage.Heartbeat(
-                                List.of(0L, 0L, 0L), Health.IDLE, ResourceMeter.NONE.getDiskUsage(), false),
+                                List.of(0L, 0L, 0L), ResourceMeter.NONE.getDiskUsage(), false),
                         nowNanos);
             }
             tracker.advanceTime(topology, nowNanos);

@@ -81,7 +81,7 @@ class RebalancerTest {
         topology = setState(setState(topology, drainingId, State.DRAINING), deadId, State.DEAD);
 
         Topology result =
-                Rebalancer.startMoves(topology, id -> id != deadId, _ -> Integer.MAX_VALUE, 1, Rebalancer.MAX_MOVES, 1);
+                Rebalancer.startMoves(topology, id -> id != deadId, _ -> Integer.MAX_VALUE, 1, 1);
 
         assertThat(List.of(result.getReplicas(0)[3], result.getReplicas(1)[3])).containsExactly(siteIds[3], siteIds[2]);
     }
@@ -103,7 +103,6 @@ class RebalancerTest {
                                 id -> id != 1,
                                 _ -> Integer.MAX_VALUE,
                                 MAX_MOVES_PER_NODE,
-                                Rebalancer.MAX_MOVES,
                                 1)
                         .getMoves())
                 .hasSize(MAX_MOVES_PER_NODE);
@@ -113,7 +112,7 @@ class RebalancerTest {
     void startsNoMoveTowardSilentNodeOrAnotherSite() {
         Topology topology = addNode(setState(createTopology(1, 16, 3), 2, State.DEAD), "a", 1);
         assertThat(Rebalancer.startMoves(
-                        topology, id -> id != 4, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, Rebalancer.MAX_MOVES, 1))
+                        topology, id -> id != 4, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, 1))
                 .isSameAs(topology);
     }
 
@@ -161,7 +160,6 @@ class RebalancerTest {
                 id -> !topology.hasState(id, State.DEAD),
                 _ -> Integer.MAX_VALUE,
                 MAX_MOVES_PER_NODE,
-                Rebalancer.MAX_MOVES,
                 ++mapVersion);
         for (int shard = 0; shard < result.getGroupCount(); shard++) {
             int[] replicas = result.getReplicas(shard);

@@ -132,10 +132,16 @@ class FalseConflictTest {
 
     @Test
     void appliesWriteAfterAPrepareThatWasDelayedAcrossACheckpointAndARestart() {
-        assertWriteAppliesAfterLeaderChanges(90 * SECOND, participant -> {
-            scenario.scheduler.runFor(70 * SECOND);
-            participant.killProcess(SECOND);
-        });
+        // Only about two of three schedules have the conflict.
+        for (int startMillis : new int[] {0, 7, 33, 120, 410}) {
+            var test = new FalseConflictTest();
+            test.scenario.scheduler.runFor(startMillis * MILLISECOND);
+            test.assertWriteAppliesAfterLeaderChanges(90 * SECOND, participant -> {
+                test.scenario.scheduler.runFor(70 * SECOND);
+                participant.killProcess(SECOND);
+            });
+            test.auditCluster();
+        }
     }
 
     private void assertWriteAppliesAfterLeaderChanges(long delayNanos, Consumer<SimulatedMachine> onReconnected) {

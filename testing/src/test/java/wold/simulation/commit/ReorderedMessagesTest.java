@@ -1,5 +1,6 @@
 package wold.simulation.commit;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scheduler.MILLISECOND;
 import static wold.simulation.Scheduler.SECOND;
@@ -27,13 +28,17 @@ class ReorderedMessagesTest {
                 (sender, receiver, _, _) -> sender.site == receiver.site ? MessageFilter.PASS : 38 * MILLISECOND);
         scheduler.runFor(10 * SECOND);
         SimulatedMachine machine = scenario.cluster.listSite(SITE_A).getFirst();
+        long leaderCount = IntStream.range(0, SHARD_COUNT)
+                .filter(shard -> scenario.getLeader(shard).equals(machine))
+                .count();
+        assertThat(leaderCount).isPositive();
         Scenario.killMachine(machine);
         scheduler.runFor(10 * SECOND);
         for (int index = 0; index < 500; index++) {
             repeatWrites(scenario.createKey(index % SHARD_COUNT));
             scheduler.runFor(10 * MILLISECOND);
         }
-        scenario.waitUntil("site a leads no shard", () -> countLeadersInSiteA() == 0);
+        assertThat(countLeadersInSiteA()).isEqualTo(SHARD_COUNT - leaderCount);
 
         machine.startProcess();
         scheduler.runUntil(

@@ -45,6 +45,7 @@ final class PurchaseLoad {
         int hotLateCount;
         int refusalCount;
         long maxOrdinaryLatencyNanos;
+        long totalLatencyNanos;
     }
 
     private record Purchase(Phase phase, int site, boolean isHot, List<Operation> operations, long arrivalNanos) {}
@@ -59,9 +60,14 @@ final class PurchaseLoad {
     private final long[] avoidUntilNanosByNodeId;
 
     PurchaseLoad(long seed, int nodesPerSite, int ratePerSecond) {
+        this(seed, SimulationSettings.createStandard(nodesPerSite, SHARD_COUNT, 1, 1), ratePerSecond);
+    }
+
+    PurchaseLoad(long seed, SimulationSettings simulationSettings, int ratePerSecond) {
         this.ratePerSecond = ratePerSecond;
+        int nodesPerSite = simulationSettings.nodeCountBySite().getFirst();
         scheduler = new Scheduler(seed, null);
-        simulation = new Simulation(scheduler, SimulationSettings.createStandard(nodesPerSite, SHARD_COUNT, 1, 1));
+        simulation = new Simulation(scheduler, simulationSettings);
         cluster = simulation.cluster;
         // With the simulator's usual write buffer, checkpoints would be the bottleneck.
         cluster.machines.forEach(machine -> machine.adjustSettings = settings -> new NodeSettings(
@@ -86,11 +92,16 @@ final class PurchaseLoad {
     }
 
     Phase runPhase(long durationNanos) {
+        return runPhase(durationNanos, 1);
+    }
+
+    /** Multiplies the rate by {@code loadFactor}, and keeps that of each hot merchant. */
+    Phase runPhase(long durationNanos, double loadFactor) {
         var phase = new Phase();
         int hotCount = Math.max(1, (int) (ratePerSecond * HOT_SHARE / RATE_PER_HOT_MERCHANT));
         long endNanos = scheduler.getNanos() + durationNanos;
         while (scheduler.getNanos() < endNanos) {
-            boolean isHot = scheduler.random.nextDouble() < HOT_SHARE;
+            boolean isHot = scheduler.random.nextDouble() < HOT_SHARE / loadFactor;
             int merchantIndex =
                     isHot ? scheduler.random.nextInt(hotCount) : scheduler.random.nextInt(hotCount, KEY_COUNT / 2);
             List<Operation> operations =
@@ -99,7 +110,7 @@ final class PurchaseLoad {
                     phase, phase.arrivalCount++ % Topology.SITE_COUNT, isHot, operations, scheduler.getNanos());
             addLateCount(purchase, 1);
             sendRequest(purchase, createToken(), 0);
-            scheduler.runFor((long) (scheduler.random.nextExponential() * SECOND / ratePerSecond));
+            scheduler.runFor((long) (scheduler.random.nextExponential() * SECOND / ratePerSecond / loadFactor));
         }
         return phase;
     }
@@ -107,6 +118,20 @@ final class PurchaseLoad {
     /** Returns the late transactions of {@code phase} divided by the rate. */
     double getLateSeconds(Phase phase) {
         return (double) (phase.ordinaryLateCount + phase.hotLateCount) / ratePerSecond;
+    }
+
+    /** Returns the elections of the running processes. */
+    long countElections() {
+        return cluster.listMachines(SimulatedMachine::isRunning).stream()
+                .flatMap(machine -> machine.getProcess().loops.stream())
+                .mapToLong(loop -> loop.getNodeLoop().getRaft().getStatistics().electionCount())
+                .sum();
+    }
+
+    int countLeaders(int site) {
+        return cluster.listSite(site).stream()
+                .mapToInt(PurchaseLoad::countLeaders)
+                .sum();
     }
 
     static int countLeaders(SimulatedMachine machine) {
@@ -170,6 +195,7 @@ final class PurchaseLoad {
         long elapsedNanos = scheduler.getNanos() - purchase.arrivalNanos;
         if (result instanceof Result.Committed) {
             addLateCount(purchase, elapsedNanos <= SECOND ? -1 : 0);
+            purchase.phase.totalLatencyNanos += elapsedNanos;
             purchase.phase.maxOrdinaryLatencyNanos =
                     Math.max(purchase.phase.maxOrdinaryLatencyNanos, purchase.isHot ? 0 : elapsedNanos);
         } else if (result instanceof Result.Cancelled cancelled) {

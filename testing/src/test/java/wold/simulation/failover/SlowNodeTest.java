@@ -1,5 +1,6 @@
 package wold.simulation.failover;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wold.metadata.ClusterMap;
 import wold.raft.RaftHost;
 import wold.simulation.RecordingClient.Write;
@@ -32,6 +32,13 @@ class SlowNodeTest {
     private final SimulatedMachine firstLeader = cluster.listSite(SITE_A).getFirst();
     /** Leads the metadata group. */
     private final SimulatedMachine secondLeader = cluster.listSite(SITE_A).getLast();
+
+    /** The delay of a loop without requests moves no leader. */
+    @BeforeEach
+    void recordRequests() {
+        cluster.listLoops().forEach(loop -> loop.getNodeLoop().getLoadControl().recordRequest());
+        scheduler.scheduleTask(100 * MILLISECOND, this::recordRequests);
+    }
 
     @AfterEach
     void auditCluster() {
@@ -67,14 +74,14 @@ class SlowNodeTest {
         cluster.listMachines(machine -> machine.site != SITE_A)
                 .forEach(machine -> machine.maxIterationNanos = 200 * MILLISECOND);
         scheduler.runFor(5 * SECOND);
-        assertThat(hasFirstLeaderShedAll()).isFalse();
+        assertThat(hasFirstLeaderLostAll()).isFalse();
 
         firstLeader
                 .getProcess()
                 .loops
                 .forEach(loop -> loop.execute(loop.getNodeLoop().getRaft()::beginShutdown));
 
-        scheduler.runUntil(12 * SECOND, this::hasFirstLeaderShedAll, () -> "the stopping node still leads");
+        scheduler.runUntil(12 * SECOND, this::hasFirstLeaderLostAll, () -> "the stopping node still leads");
         firstLeader.killProcess(SECOND);
     }
 
@@ -82,7 +89,7 @@ class SlowNodeTest {
     void leadersLeaveASlowNodeAndReturnOnceItRecovers() {
         scheduler.runFor(5 * SECOND);
         firstLeader.maxIterationNanos = 50 * MILLISECOND;
-        scheduler.runUntil(25 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
+        scheduler.runUntil(25 * SECOND, this::hasFirstLeaderLostAll, () -> "the slow node still leads");
         assertThat(scenario.getLeader(Scenario.REMOTE_SHARD)).isEqualTo(secondLeader);
         long electionCount = scenario.countElections();
         scheduler.runFor(270 * SECOND);
@@ -95,54 +102,46 @@ class SlowNodeTest {
     void leadersLeaveASlowNodeWithinSixSeconds() {
         scheduler.runFor(5 * SECOND);
         firstLeader.maxIterationNanos = 50 * MILLISECOND;
-        scheduler.runUntil(6 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
+        scheduler.runUntil(6 * SECOND, this::hasFirstLeaderLostAll, () -> "the slow node still leads");
     }
 
     @Test
     void leadersReturnEverLaterToANodeThatIsSlowOnlyWhileItLeads() {
         scheduler.runFor(5 * SECOND);
-        for (long delaySeconds : new long[] {5, 20, 80, 320}) {
-            firstLeader.maxIterationNanos = 150 * MILLISECOND;
-            scheduler.runUntil(8 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
-            firstLeader.maxIterationNanos = 0;
-            scheduler.runFor((delaySeconds - 2) * SECOND);
-            assertThat(hasFirstLeaderShedAll()).isTrue();
+        slowFirstLeaderUntilItsLeadersLeave();
+        scheduler.runUntil(3 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
+        for (long delaySeconds : new long[] {3, 8, 32, 32}) {
+            slowFirstLeaderUntilItsLeadersLeave();
+            scheduler.runFor((delaySeconds - 3) * SECOND);
+            assertThat(hasFirstLeaderLostAll()).isTrue();
             scheduler.runUntil(4 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
         }
     }
 
     @Test
-    void leadersReturnDespiteTheBackoffOnceIfTheirSubstituteBecomesSlow() {
+    void leadersMoveToTheThirdSiteDuringTheBackoffIfTheirSubstituteBecomesSlow() {
         scheduler.runFor(5 * SECOND);
-        shedLeadersOfFirstLeader();
-        for (long delaySeconds : new long[] {5, 20}) {
+        slowFirstLeaderUntilItsLeadersLeave();
+        for (long delaySeconds : new long[] {2, 2, 8}) {
             scheduler.runUntil(
                     (delaySeconds + 2) * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
-            shedLeadersOfFirstLeader();
+            slowFirstLeaderUntilItsLeadersLeave();
         }
-        SimulatedMachine substitute = scenario.getLeader(0);
-        substitute.maxIterationNanos = 150 * MILLISECOND;
-        scheduler.runUntil(
-                10 * SECOND, () -> !scenario.getLeader(0).equals(substitute), () -> "the slow substitute still leads");
-
-        // Two nodes that are slow only while they lead must not exchange the leaders continually.
-        substitute.maxIterationNanos = 0;
-        scheduler.runFor(5 * SECOND);
-        shedLeadersOfFirstLeader();
-        substitute.maxIterationNanos = 150 * MILLISECOND;
-        scheduler.runFor(30 * SECOND);
-        assertThat(hasFirstLeaderShedAll()).isTrue();
+        scenario.getLeader(0).maxIterationNanos = 150 * MILLISECOND;
+        scheduler.runUntil(2 * SECOND, () -> isLedFrom(0, SITE_C), () -> "site c does not lead");
+        scheduler.runFor(25 * SECOND);
+        assertThat(hasFirstLeaderLostAll()).isTrue();
     }
 
-    private void shedLeadersOfFirstLeader() {
+    private void slowFirstLeaderUntilItsLeadersLeave() {
         firstLeader.maxIterationNanos = 150 * MILLISECOND;
-        scheduler.runUntil(8 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
+        scheduler.runUntil(8 * SECOND, this::hasFirstLeaderLostAll, () -> "the slow node still leads");
         firstLeader.maxIterationNanos = 0;
         scheduler.runFor(SECOND);
     }
 
     @Test
-    void slowControllerShedsItsOwnLeaders() {
+    void leadersLeaveASlowController() {
         scheduler.runFor(5 * SECOND);
         secondLeader.maxIterationNanos = 150 * MILLISECOND;
         scheduler.runFor(10 * SECOND);
@@ -153,72 +152,55 @@ class SlowNodeTest {
     @Test
     void leadersDoNotReturnToANodeThatIsSlowAsAFollower() {
         Scenario.killMachine(firstLeader);
-        scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
+        scenario.waitUntil("site b leads", () -> isLedFrom(0, SITE_B) && isLedFrom(1, SITE_B));
         firstLeader.maxIterationNanos = 50 * MILLISECOND;
         firstLeader.startProcess();
         scheduler.runFor(5 * SECOND);
         long electionCount = scenario.countElections();
         scheduler.runFor(60 * SECOND);
         assertThat(scenario.countElections()).isEqualTo(electionCount);
-        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+        assertThat(hasFirstLeaderLostAll()).isTrue();
         firstLeader.maxIterationNanos = 0;
         scheduler.runUntil(8 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
     }
 
     @Test
-    void leadersStayWhenOverloadSlowsTheirWholeSite() {
+    void leadersLeaveASlowSiteOnce() {
         scheduler.runFor(5 * SECOND);
         long electionCount = scenario.countElections();
         firstLeader.maxIterationNanos = 150 * MILLISECOND;
         secondLeader.maxIterationNanos = 80 * MILLISECOND;
         scheduler.runFor(60 * SECOND);
-        assertThat(scenario.countElections()).isEqualTo(electionCount);
+        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+        assertThat(scenario.countElections()).isEqualTo(electionCount + GROUP_COUNT);
     }
 
     @Test
-    void siteOrderStaysWhileLeadingMakesTheMachinesSlow() {
-        // One node may take its leaders back, the other may shed its own in two steps, and weights may change.
-        assertSiteOrderStaysUnderStarvation(5);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "T4: a starved node sheds its leaders if the other starved nodes are far faster",
-            withExceptions = AssertionError.class)
-    void mapStaysWhileLeadingMakesTheMachinesSlow() {
-        // Ten rounds draw such a node in only about five of six schedules.
-        for (int repetition = 0; repetition < 5; repetition++) {
-            assertSiteOrderStaysUnderStarvation(0);
-        }
-    }
-
-    private void assertSiteOrderStaysUnderStarvation(int maxMapChangesPerRound) {
+    void leadersSettleAfterEachChangeOfTheMachinesSpeeds() {
         scheduler.runFor(10 * SECOND);
-        for (int round = 0; round < 10; round++) {
+        long mapVersion = getMap().version();
+        for (int round = 0; round < 50; round++) {
             for (SimulatedMachine machine : cluster.machines) {
                 machine.maxIterationNanos = scheduler.drawLogUniform(10 * MILLISECOND, 600 * MILLISECOND)
                         / (machine.site == SITE_A ? 1 : 3);
             }
-            long mapVersion = getMap().version();
-            for (int second = 0; second < 20; second++) {
-                scheduler.runFor(SECOND);
-                assertThat(getMap().topology().getLeaderSites()).containsExactly("a", "b", "c");
-            }
-            assertThat(getMap().version() - mapVersion).isLessThanOrEqualTo(maxMapChangesPerRound);
+            long electionCount = scenario.countElections();
+            scheduler.runFor(20 * SECOND);
+            // A leader can pass through the second site on its way to the third, or back.
+            assertThat(scenario.countElections() - electionCount).isLessThanOrEqualTo(2 * GROUP_COUNT);
         }
+        assertThat(getMap().version()).isEqualTo(mapVersion);
     }
 
     @Test
-    void mapStaysWhileLeadingMakesTheMachinesAboutEquallySlow() {
+    void leadersStayWhileTheMachinesAreAboutEquallySlow() {
         scheduler.runFor(10 * SECOND);
-        long mapVersion = getMap().version();
-        // The first rounds put one leader above the threshold of saturation, and the other below it.
+        long electionCount = scenario.countElections();
         for (long millis : new long[] {10, 16, 20, 24, 28, 40, 75, 150, 300}) {
-            cluster.machines.forEach(machine -> machine.maxIterationNanos = millis * MILLISECOND / 3);
-            secondLeader.maxIterationNanos = millis * MILLISECOND;
-            firstLeader.maxIterationNanos = 2 * millis * MILLISECOND;
+            cluster.machines.forEach(machine -> machine.maxIterationNanos = millis * MILLISECOND);
+            firstLeader.maxIterationNanos = 5 * millis * MILLISECOND / 4;
             scheduler.runFor(20 * SECOND);
-            assertThat(getMap().version()).isEqualTo(mapVersion);
+            assertThat(scenario.countElections()).isEqualTo(electionCount);
         }
     }
 
@@ -230,7 +212,7 @@ class SlowNodeTest {
         firstLeader.getProcess().pauseFor(1_500 * MILLISECOND);
         scheduler.runFor(20 * SECOND);
 
-        assertThat(hasFirstLeaderShedAll()).isTrue();
+        assertThat(hasFirstLeaderLostAll()).isTrue();
         assertThat(getMap().topology().getLeaderSites()).containsExactly("a", "b", "c");
     }
 
@@ -239,22 +221,22 @@ class SlowNodeTest {
         scheduler.runFor(10 * SECOND);
         cluster.machines.forEach(machine -> machine.maxIterationNanos = 15 * MILLISECOND);
         firstLeader.maxIterationNanos = 300 * MILLISECOND;
-        scheduler.runUntil(10 * SECOND, this::hasFirstLeaderShedAll, () -> "the slow node still leads");
+        scheduler.runUntil(10 * SECOND, this::hasFirstLeaderLostAll, () -> "the slow node still leads");
     }
 
     @Test
-    void leadersReturnEverLaterToASiteThatFailsWithoutAnOutage() {
+    void leadersReturnEverLaterToANodeThatFailsWithoutAnOutage() {
         scheduler.runFor(10 * SECOND);
-        for (long delaySeconds : new long[] {60, 120, 240}) {
+        for (long delaySeconds : new long[] {0, 2, 8, 32}) {
             Runnable passReplication = cluster.network.addFilter((sender, _, type, _) -> sender.equals(firstLeader)
                             && type >= RaftHost.FIRST_MESSAGE_TYPE
                             && type <= RaftHost.LAST_MESSAGE_TYPE
                     ? MessageFilter.DROP
                     : MessageFilter.PASS);
-            scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
+            scenario.waitUntil("site b leads", () -> isLedFrom(0, SITE_B) && isLedFrom(1, SITE_B));
             passReplication.run();
-            scheduler.runFor((delaySeconds - 2) * SECOND);
-            assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+            scheduler.runFor(Math.max(0, delaySeconds - 2) * SECOND);
+            assertThat(hasFirstLeaderLostAll()).isTrue();
             scheduler.runUntil(8 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
         }
     }
@@ -283,14 +265,14 @@ class SlowNodeTest {
     void leadersReturnOnlyWhenTheRestartedNodeHasCaughtUp() {
         scheduler.runFor(10 * SECOND);
         Scenario.killMachine(firstLeader);
-        scenario.waitUntil("site b leads", () -> isEveryShardLedFrom(SITE_B));
+        scenario.waitUntil("site b leads", () -> isLedFrom(0, SITE_B) && isLedFrom(1, SITE_B));
         Runnable passAppends = cluster.network.addFilter(
                 (_, receiver, type, _) -> receiver.equals(firstLeader) && type == RaftHost.FIRST_MESSAGE_TYPE
                         ? MessageFilter.DROP
                         : MessageFilter.PASS);
         firstLeader.startProcess();
         scheduler.runFor(15 * SECOND);
-        assertThat(isEveryShardLedFrom(SITE_B)).isTrue();
+        assertThat(hasFirstLeaderLostAll()).isTrue();
         passAppends.run();
         scheduler.runUntil(6 * SECOND, () -> isEveryShardLedFrom(SITE_A), () -> "site a does not lead");
     }
@@ -299,15 +281,18 @@ class SlowNodeTest {
         return secondLeader.getProcess().getNode().getMap();
     }
 
-    private boolean hasFirstLeaderShedAll() {
+    private boolean hasFirstLeaderLostAll() {
         return IntStream.range(0, GROUP_COUNT)
                 .mapToObj(scenario.simulation.inspector::findLeader)
                 .allMatch(leader -> leader != null && !leader.equals(firstLeader));
     }
 
     private boolean isEveryShardLedFrom(int site) {
-        return IntStream.range(0, GROUP_COUNT)
-                .mapToObj(scenario.simulation.inspector::findLeader)
-                .allMatch(leader -> leader != null && leader.site == site);
+        return IntStream.range(0, GROUP_COUNT).allMatch(shard -> isLedFrom(shard, site));
+    }
+
+    private boolean isLedFrom(int shard, int site) {
+        SimulatedMachine leader = scenario.simulation.inspector.findLeader(shard);
+        return leader != null && leader.site == site;
     }
 }

@@ -58,9 +58,6 @@ class DrainUnderLoadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A successor without a warm-up cannot compile a leader's code within a drain",
-            withExceptions = AssertionError.class)
     void givesNoErrorAtHalfOfTheSustainedRateAlthoughTheSuccessorHasNotWarmedUp() {
         load.cluster.listMachines(machine -> machine.site != SITE_A).forEach(CompilerModel::skipWarmUp);
 
@@ -90,9 +87,6 @@ class DrainUnderLoadTest {
 
     /** A real leader's collector paused it for 2% of the time, and for up to 12% while it retained a follower's log (journal/rolling-restarts.md). */
     @Test
-    @ExpectedToFail(
-            value = "The injected pauses of a leader that retains a follower's log exceed its spare CPU",
-            withExceptions = AssertionError.class)
     void givesNoErrorNearTheSustainedRateWhileAFollowerRestarts() {
         SimulatedMachine follower = load.cluster.listSite(SITE_C).getFirst();
         Scenario.killMachine(follower);

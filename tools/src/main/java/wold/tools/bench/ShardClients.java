@@ -30,7 +30,7 @@ public final class ShardClients implements AutoCloseable {
     /** A client fails over between sites, so each replica is given a site of its own, and the gateways share this one. */
     private static final String GATEWAYS = "gateways";
 
-    /** Leaders move during a long scan or load, after a failover or when a node sheds them. */
+    /** Leaders move during a long scan or load, after a failover or when a node becomes slow. */
     private static final long PLACEMENT_MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final BlockingClient gatewayClient;

@@ -267,11 +267,6 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         if (placement != null && !isServing()) {
             lines.add("No serving leader: " + formatShards(listLeaderlessShards(placement)));
         }
-        if (placement != null) {
-            placement
-                    .shedLeaderCountByNode()
-                    .forEach((name, count) -> lines.add(name + " was saturated and has shed " + count + " leaders"));
-        }
         for (NodeView view : nodes) {
             if (view.report() != null) {
                 Map<String, List<Integer>> shardsByReason = view.report().waitingReplicas().stream()

@@ -129,7 +129,7 @@ public final class RollingRestart {
         ClusterStatus[] status = {ClusterStatus.fetchStatus(client)};
         if (!isHealthy(status[0])) {
             printProgress.accept(
-                    "Waiting until every node is ready, accepts writes, has warmed up and has its leaders.");
+                    "Waiting until every node is ready, accepts writes and has warmed up.");
             if (!Polling.waitUntil(timeout, POLL_INTERVAL, () -> {
                 status[0] = ClusterStatus.fetchStatus(client);
                 return isHealthy(status[0]);
@@ -142,7 +142,8 @@ public final class RollingRestart {
     }
 
     static boolean isHealthy(ClusterStatus status) {
-        return status.isSettled()
+        return status.isServing()
+                && status.streamUnremovedNodes().allMatch(ClusterStatus.NodeView::isReady)
                 && !status.isWarmingUp()
                 && status.listReports().stream().allMatch(RollingRestart::isHealthy);
     }
