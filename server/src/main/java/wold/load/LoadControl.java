@@ -1,14 +1,13 @@
 package wold.load;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import wold.runtime.ResourceMeter;
-import wold.runtime.LoopLoad;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.agrona.collections.LongHashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wold.runtime.LoopContext;
+import wold.runtime.LoopLoad;
+import wold.runtime.ResourceMeter;
 
 /**
  * One loop's load control; docs/operators/overload.md describes it. Leaders start new writes through the {@link AdmissionQueue}.
@@ -174,5 +173,4 @@ public final class LoadControl {
                     queue.describeLimits());
         }
     }
-
 }

@@ -1,6 +1,5 @@
 package wold.raft;
 
-import wold.runtime.LoopLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +15,7 @@ import wold.raft.replication.Leader;
 import wold.raft.replication.Peer;
 import wold.runtime.DiskTrust;
 import wold.runtime.LoopContext;
+import wold.runtime.LoopLoad;
 import wold.runtime.LoopStorage;
 import wold.runtime.MessageHandler;
 import wold.runtime.Outbox;

@@ -1,6 +1,5 @@
 package wold.raft;
 
-import wold.raft.leadership.LoopDelay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
+import wold.raft.leadership.LoopDelay;
 import wold.raft.log.CommitWitness;
 import wold.raft.log.Configuration;
 import wold.raft.log.SpillRing;
@@ -232,5 +232,4 @@ public final class RaftLoop {
                 ? Configuration.createInitial(placement.getInitialTerm(shard), placement.getInitialVoters(shard))
                 : Configuration.createInitial(0, new int[0]);
     }
-
 }

@@ -45,5 +45,4 @@ public interface ShardPlacement {
 
     /** Returns the node's order as leader of {@code shard}: lower is preferred. */
     int getLeaderRank(int shard, int nodeId);
-
 }

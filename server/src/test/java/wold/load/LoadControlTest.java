@@ -1,8 +1,5 @@
 package wold.load;
 
-import wold.runtime.ResourceMeter;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.load.AdmissionQueue.MAX_BUDGET_NANOS;
@@ -12,10 +9,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wold.item.ShardRanges;
 import wold.runtime.FaultInjector;
 import wold.runtime.LoopContext;
 import wold.runtime.ManualClock;
+import wold.runtime.ResourceMeter;
 
 class LoadControlTest {
     private static final int SHARD_COUNT = 2;

@@ -61,8 +61,7 @@ class ClusterMapTest {
                                 new long[] {0, 1, 9, 500, 501, 1L << 20, 1L << 31, 3L << 30},
                                 new int[] {8, 2, 0, 7, 1, 6, 4, 5},
                                 3))
-                        .withLeaderPlacement(new LeaderPlacement(
-                                List.of("b", "c", "a"), 2, 29)));
+                        .withLeaderPlacement(new LeaderPlacement(List.of("b", "c", "a"), 2, 29)));
         assertThat(ClusterMapCodec.decode(ClusterMapCodec.encode(changed)))
                 .usingRecursiveComparison()
                 .isEqualTo(changed);

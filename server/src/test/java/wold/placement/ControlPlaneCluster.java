@@ -215,22 +215,7 @@ final class ControlPlaneCluster implements Clock {
             var role = ReplicaStatus.Role.LEADER;
             var reason = ReplicaStatus.WaitReason.NONE;
             return new ReplicaStatus(
-                    shard,
-                    role,
-                    1,
-                    self.id(),
-                    true,
-                    false,
-                    false,
-                    configuration,
-                    true,
-                    1,
-                    1,
-                    1,
-                    0,
-                    reason,
-                    0,
-                    false);
+                    shard, role, 1, self.id(), true, false, false, configuration, true, 1, 1, 1, 0, reason, 0, false);
         }
 
         @Override

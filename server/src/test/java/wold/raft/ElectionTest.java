@@ -1,8 +1,5 @@
 package wold.raft;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import wold.runtime.LoopLoad;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wold.runtime.LoopLoad;
 
 /** Timeouts are in simulated time, with round trips of 80 ms and suspicion after 300 ms. */
 class ElectionTest {
@@ -249,7 +249,8 @@ class ElectionTest {
 
     /** The delays are those of the voters in order of preference. */
     @ParameterizedTest
-    @CsvSource({"20, 0, 0, 1", "60, 0, 0, 2", "60, 20, 10, 1", "200, 60, 0, 3", "300, 300, 300, 1", "1500, 300, 300, 2"})
+    @CsvSource({"20, 0, 0, 1", "60, 0, 0, 2", "60, 20, 10, 1", "200, 60, 0, 3", "300, 300, 300, 1", "1500, 300, 300, 2"
+    })
     void leadsFromTheVoterWithTheLowestCost(int firstMillis, int secondMillis, int thirdMillis, int expectedLeaderId) {
         setDelay(2, secondMillis);
         setDelay(3, thirdMillis);

@@ -32,13 +32,17 @@ final class CommandWindow {
         this.context = context;
     }
 
-    /** Runs {@code transmission} once the window has room, or answers THROTTLED while its request is still far from stale. */
-    void submitCommand(Consumer<Consumer<MapResult>> transmission, Consumer<MapResult> callback) {
+    /**
+     * Runs {@code transmission} once the window has room, or answers THROTTLED while its request is still far from stale.
+     *
+     * @param ageNanos the time since the request arrived, which includes its reads of the map
+     */
+    void submitCommand(long ageNanos, Consumer<Consumer<MapResult>> transmission, Consumer<MapResult> callback) {
         var command = new Command(transmission, callback);
         waitingCommands.addLast(command);
         sendCommands();
         if (waitingCommands.contains(command)) {
-            context.scheduleOnce(context.settings().updateTimeoutNanos() * 2 / 5, () -> {
+            context.scheduleOnce(Math.max(0, context.settings().updateTimeoutNanos() * 2 / 5 - ageNanos), () -> {
                 if (waitingCommands.remove(command)) {
                     callback.accept(MapResult.THROTTLED);
                 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wold.codec.ByteReader;
@@ -106,7 +107,10 @@ public final class MetadataClient {
         if (requester == null) {
             startRequest(null, command, callback);
         } else {
-            commandWindow.submitCommand(onResult -> startRequest(requester, command, onResult), callback);
+            commandWindow.submitCommand(
+                    TimeUnit.MILLISECONDS.toNanos(Math.max(0, database.getClusterMillis() - requester.arrivalMillis())),
+                    onResult -> startRequest(requester, command, onResult),
+                    callback);
         }
     }
 

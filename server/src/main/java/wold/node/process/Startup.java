@@ -131,11 +131,10 @@ final class Startup implements Readiness.StartingNode {
     @Override
     public boolean isLagging() {
         return loops.stream()
-                .anyMatch(
-                        loop -> loop.submitQuery(() -> loop.components.isLagging()
-                                        || loop.components.getStorage().getPressure()
-                                                == LoopStorage.Pressure.CHECKPOINT_BACKLOG)
-                                .join());
+                .anyMatch(loop -> loop.submitQuery(() -> loop.components.isLagging()
+                                || loop.components.getStorage().getPressure()
+                                        == LoopStorage.Pressure.CHECKPOINT_BACKLOG)
+                        .join());
     }
 
     @Override

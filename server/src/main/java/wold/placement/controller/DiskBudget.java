@@ -53,10 +53,12 @@ final class DiskBudget {
             return Integer.MAX_VALUE;
         }
         double storedBytes = (double) heartbeat.disk().storedBytes();
-        double maxBytes = MAX_USED_FRACTION * (storedBytes + (double) heartbeat.disk().freeBytes());
+        double maxBytes =
+                MAX_USED_FRACTION * (storedBytes + (double) heartbeat.disk().freeBytes());
         // The measurement may precede the last moves, so only the map's count makes the node give up replicas.
         double unassignedCount = maxBytes / bytesPerReplica - assignedCountByNodeId.get(nodeId);
         double availableBytes = maxBytes - Math.max(storedBytes, bytesPerReplica * storedCountByNodeId.get(nodeId));
-        return (int) Math.min(unassignedCount, Math.max(0, availableBytes / bytesPerReplica - incomingCountByNodeId.get(nodeId)));
+        return (int) Math.min(
+                unassignedCount, Math.max(0, availableBytes / bytesPerReplica - incomingCountByNodeId.get(nodeId)));
     }
 }

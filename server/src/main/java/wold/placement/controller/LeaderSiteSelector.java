@@ -31,10 +31,7 @@ final class LeaderSiteSelector {
      * @param roundTripNanos between two sites; 0 if it is not known, as when one of them is down
      */
     List<Site> selectOrder(
-            List<Site> sites,
-            List<Site> current,
-            ToLongBiFunction<Site, Site> roundTripNanos,
-            long nowNanos) {
+            List<Site> sites, List<Site> current, ToLongBiFunction<Site, Site> roundTripNanos, long nowNanos) {
         List<Site> nearest = findNearestPair(sites, current, roundTripNanos);
         List<Site> best = orderPair(sites, nearest);
         if (!best.equals(proposal)) {

@@ -119,7 +119,8 @@ final class Rebalancer {
             if ((excessByNodeId.get(ownerId) <= 0 && !lacksSpace) || (!isRepair && needsRepair(shard, slot))) {
                 continue;
             }
-            IntPredicate isEligible = id -> id != ownerId && canHold(shard, slot, id)
+            IntPredicate isEligible = id -> id != ownerId
+                    && canHold(shard, slot, id)
                     && (topology.isCandidate(shard, id)
                             || plannedGrowthByNodeId.get(id) < getAvailableReplicaCount.applyAsInt(id));
             int targetId = Arrays.stream(receiverIds)
@@ -190,8 +191,7 @@ final class Rebalancer {
                         other != slot && (current[other] == nodeId || plannedReplicas[shard][other] == nodeId));
     }
 
-    private Topology startReassignments(
-            IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
+    private Topology startReassignments(IntPredicate isLive, int maxMovesPerNode, long mapVersion) {
         Int2IntCounterMap moveCountByTargetId = new Int2IntCounterMap(0);
         IntHashSet movingShards = new IntHashSet();
         for (Move move : topology.getMoves()) {

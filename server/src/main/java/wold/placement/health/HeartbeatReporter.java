@@ -1,13 +1,12 @@
 package wold.placement.health;
 
-import wold.runtime.ResourceMeter.DiskUsage;
-import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wold.metadata.ControlMessage.FinishedMoves;
 import wold.metadata.ControlMessage.Heartbeat;
@@ -19,6 +18,7 @@ import wold.routing.NodeEntry;
 import wold.routing.ShardRouter;
 import wold.routing.Topology;
 import wold.runtime.PeerStatus;
+import wold.runtime.ResourceMeter.DiskUsage;
 
 /**
  * Tells the controller what it cannot see itself. Reports go to every replica of the metadata group, so they need no
@@ -47,19 +47,23 @@ public final class HeartbeatReporter {
     }
 
     /** Called on one loop of the node. */
-    public void startHeartbeats(HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
+    public void startHeartbeats(
+            HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
         context.scheduleWithJitter(
-                context.settings().heartbeatIntervalNanos(), () -> repeatHeartbeat(collector, getDiskUsage, isDiskFull));
+                context.settings().heartbeatIntervalNanos(),
+                () -> repeatHeartbeat(collector, getDiskUsage, isDiskFull));
     }
 
-    private void repeatHeartbeat(HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
+    private void repeatHeartbeat(
+            HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
         long intervalNanos = context.settings()
                 .getHeartbeatIntervalNanos(context.getTopology().getNodes().size());
         context.scheduleOnce(intervalNanos, () -> repeatHeartbeat(collector, getDiskUsage, isDiskFull));
         sendHeartbeat(collector, getDiskUsage, isDiskFull);
     }
 
-    private void sendHeartbeat(HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
+    private void sendHeartbeat(
+            HeartbeatCollector collector, Supplier<DiskUsage> getDiskUsage, BooleanSupplier isDiskFull) {
         Topology topology = context.getTopology();
         if (topology.hasMember(context.self())
                 && !topology.hasState(context.self().id(), NodeEntry.State.REMOVED)) {

@@ -160,8 +160,7 @@ public final class Election {
             group.sendMessage(candidateId, new RaftMessage.TermNotice(group.getTerm()));
             return;
         }
-        if (request.isPreVote()
-                && (isVoteInProgress() || (request.isLowPriority() && !loop.delay.isSlowCandidate()))) {
+        if (request.isPreVote() && (isVoteInProgress() || (request.isLowPriority() && !loop.delay.isSlowCandidate()))) {
             return;
         }
         int order = group.log.compareEnd(request.lastTerm(), request.lastIndex());

@@ -1,9 +1,9 @@
 package wold.raft.leadership;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wold.runtime.LoopLoad;
 
 /**

@@ -1,7 +1,8 @@
 package wold.raft.leadership;
 
-import wold.runtime.LoopLoad;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import wold.runtime.LoopLoad;
 
 /** Another node as the target of one loop's transfers: the delay that it would give, and the pace of those transfers. */
 public final class Successor {
@@ -42,5 +43,4 @@ public final class Successor {
         transferredPercent.addValue(nowNanos, shardPercent);
         return true;
     }
-
 }

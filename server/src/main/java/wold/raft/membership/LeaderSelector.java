@@ -80,7 +80,10 @@ final class LeaderSelector {
         if (target == null || !leader.transfer.canStart()) {
             return false;
         }
-        if (!isRequired && loop.delay.isSlowLeader() && !loop.delay.isDiskBlocked() && !target.peer.successor.hasRecentReport(loop.nowNanos)) {
+        if (!isRequired
+                && loop.delay.isSlowLeader()
+                && !loop.delay.isDiskBlocked()
+                && !target.peer.successor.hasRecentReport(loop.nowNanos)) {
             // The acknowledgement has a new report.
             var _ = leader.requestConfirmation();
             return false;
@@ -101,7 +104,9 @@ final class LeaderSelector {
         boolean isReturn = !isRequired && getRank(target.nodeId) < getRank(loop.nodeId);
         double shardPercent = Math.min(
                 100.0 / loop.groupCount,
-                isReturn && !leader.isIdle() ? 100 : (double) loop.delay.getLoad().cpuPercent() / loop.leaderCount);
+                isReturn && !leader.isIdle()
+                        ? 100
+                        : (double) loop.delay.getLoad().cpuPercent() / loop.leaderCount);
         if (target.peer.successor.tryAcquireTransfer(loop.nowNanos, intervalNanos, shardPercent)) {
             leader.transfer.start(target);
             loop.delay.recordSentLeader(loop.nowNanos, 1.0 / loop.groupCount);

@@ -152,9 +152,7 @@ public final class Leader {
         boolean needsFullVoters = weightWithSpace < requiredWeight;
         isQuorumReserveLow = needsFullVoters && hasLowReserve;
         for (Progress member : members) {
-            member.limitDiskUse(
-                    member.isVoter() && (needsFullVoters || loop.delay.isDiskBlocked()),
-                    deletionIndex);
+            member.limitDiskUse(member.isVoter() && (needsFullVoters || loop.delay.isDiskBlocked()), deletionIndex);
         }
     }
 

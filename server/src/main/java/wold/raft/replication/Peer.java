@@ -1,9 +1,9 @@
 package wold.raft.replication;
 
-import wold.raft.leadership.Successor;
 import java.util.ArrayDeque;
 import wold.codec.DecodingException;
 import wold.raft.RaftLoop;
+import wold.raft.leadership.Successor;
 
 /** Another node as one loop sees it: its health, and the flow control of catch-up and snapshot traffic to it. */
 public final class Peer {

@@ -54,8 +54,7 @@ class LivenessTrackerTest {
             for (int nodeId : liveIds) {
                 tracker.recordHeartbeat(
                         nodeId,
-                        new ControlMessage.Heartbeat(
-                                List.of(0L, 0L, 0L), ResourceMeter.NONE.getDiskUsage(), false),
+                        new ControlMessage.Heartbeat(List.of(0L, 0L, 0L), ResourceMeter.NONE.getDiskUsage(), false),
                         nowNanos);
             }
             tracker.advanceTime(topology, nowNanos);

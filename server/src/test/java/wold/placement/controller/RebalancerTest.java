@@ -80,8 +80,7 @@ class RebalancerTest {
                 replicas, List.of(new Move(0, 0, drainingId, 0), new Move(1, 0, drainingId, 0)));
         topology = setState(setState(topology, drainingId, State.DRAINING), deadId, State.DEAD);
 
-        Topology result =
-                Rebalancer.startMoves(topology, id -> id != deadId, _ -> Integer.MAX_VALUE, 1, 1);
+        Topology result = Rebalancer.startMoves(topology, id -> id != deadId, _ -> Integer.MAX_VALUE, 1, 1);
 
         assertThat(List.of(result.getReplicas(0)[3], result.getReplicas(1)[3])).containsExactly(siteIds[3], siteIds[2]);
     }
@@ -98,12 +97,7 @@ class RebalancerTest {
     void startsFewerMovesFromLiveSourceThanFromSilentSource() {
         Topology topology = setState(createTopology(2, 1024, 3), 1, State.DRAINING);
         assertThat(startMoves(topology).getMoves()).hasSize(4);
-        assertThat(Rebalancer.startMoves(
-                                topology,
-                                id -> id != 1,
-                                _ -> Integer.MAX_VALUE,
-                                MAX_MOVES_PER_NODE,
-                                1)
+        assertThat(Rebalancer.startMoves(topology, id -> id != 1, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, 1)
                         .getMoves())
                 .hasSize(MAX_MOVES_PER_NODE);
     }
@@ -111,8 +105,7 @@ class RebalancerTest {
     @Test
     void startsNoMoveTowardSilentNodeOrAnotherSite() {
         Topology topology = addNode(setState(createTopology(1, 16, 3), 2, State.DEAD), "a", 1);
-        assertThat(Rebalancer.startMoves(
-                        topology, id -> id != 4, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, 1))
+        assertThat(Rebalancer.startMoves(topology, id -> id != 4, _ -> Integer.MAX_VALUE, MAX_MOVES_PER_NODE, 1))
                 .isSameAs(topology);
     }
 

@@ -1,6 +1,5 @@
 package wold.simulation.failover;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
@@ -11,6 +10,7 @@ import static wold.simulation.Scheduler.SECOND;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wold.metadata.ClusterMap;
 import wold.raft.RaftHost;

@@ -128,8 +128,7 @@ public final class RollingRestart {
     private ClusterStatus waitUntilHealthy(Consumer<String> printProgress) {
         ClusterStatus[] status = {ClusterStatus.fetchStatus(client)};
         if (!isHealthy(status[0])) {
-            printProgress.accept(
-                    "Waiting until every node is ready, accepts writes and has warmed up.");
+            printProgress.accept("Waiting until every node is ready, accepts writes and has warmed up.");
             if (!Polling.waitUntil(timeout, POLL_INTERVAL, () -> {
                 status[0] = ClusterStatus.fetchStatus(client);
                 return isHealthy(status[0]);
