@@ -3,11 +3,8 @@ package wold.transaction.loop;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
-import wold.transaction.replica.LeaderObserver;
-import wold.transaction.replica.ShardLeader;
 
 /** What the commit protocol needs from the layers above it, which are created later and set these fields. */
 public final class NodeHooks {
@@ -25,8 +22,6 @@ public final class NodeHooks {
 
     /** Whether this node's map permits the formats of cluster version 6. */
     public BooleanSupplier isVersion6Active = () -> false;
-
-    public Function<ShardLeader, LeaderObserver> createLeaderObserver = _ -> LeaderObserver.NONE;
 
     public boolean hasRelays;
 }
