@@ -36,45 +36,57 @@ public final class EntryPacker {
 
     private final List<Reference> references = new ArrayList<>();
 
-    /** Replaces the content of {@code entry}, which the log appends at {@code index}, if it has a shorter form. */
-    public void packEntry(long index, ByteWriter entry) {
+    /** Writes {@code command}, which the log appends at {@code index}. Only {@link #packYesVote} packs a vote. */
+    public void writeCommand(long index, Command command, boolean allowsPacking, ByteWriter entry) {
+        if (command instanceof Command.Resolve resolve) {
+            removeReferences(resolve.voteIndex());
+        }
+        switch (command) {
+            case Command.Resolve resolve
+            when allowsPacking && isPlainCommit(resolve) ->
+                entry.writeByte(CommandCodec.Type.PACKED_RESOLVE.ordinal())
+                        .writeVarint(index - resolve.voteIndex())
+                        .writeVarint(resolve.timestampDelta());
+            case Command.Decision decision
+            when allowsPacking && isPlainCommit(decision) ->
+                entry.writeByte(CommandCodec.Type.PACKED_DECISION.ordinal())
+                        .writeVarint(index - decision.beginIndex())
+                        .writeVarint(decision.clockMillis())
+                        .writeVarint(decision.timestamp())
+                        .writeRaw(decision.voteIds(), 0, decision.voteIds().length);
+            default -> CommandCodec.writeCommand(entry, command);
+        }
+    }
+
+    /** Replaces the yes vote in {@code entry}, which the log appends at {@code index}, if it has a shorter form. */
+    public void packYesVote(long index, ByteWriter entry) {
         int plainLength = entry.getLength();
-        var body = new ByteReader(entry.getArray()).wrap(entry.getArray(), 0, plainLength);
-        boolean isPacked = switch (CommandCodec.readType(body)) {
-            case VOTE -> CommandCodec.isYesVote(body) && packVote(index, body, entry);
-            case RESOLVE -> packResolve(index, CommandCodec.readResolve(body), entry);
-            case DECISION -> packDecision(index, CommandCodec.readDecision(body), entry);
-            default -> false;
-        };
-        if (isPacked && (long) (entry.getLength() - plainLength) * MAX_EXPANSION >= plainLength) {
+        var body = new ByteReader(entry.getArray()).wrap(entry.getArray(), 1, plainLength - 1);
+        if (appendPackedVote(index, body, entry)
+                && (long) (entry.getLength() - plainLength) * MAX_EXPANSION >= plainLength) {
             entry.resizeRange(0, plainLength, 0);
         } else {
             entry.truncate(plainLength);
         }
     }
 
-    private boolean packResolve(long index, Command.Resolve resolve, ByteWriter target) {
+    private void removeReferences(long voteIndex) {
         for (int slot = references.size() - 1; slot >= 0; slot--) {
-            if (references.get(slot).voteIndex() == resolve.voteIndex()) {
+            if (references.get(slot).voteIndex() == voteIndex) {
                 references.remove(slot);
             }
         }
-        target.writeByte(CommandCodec.Type.PACKED_RESOLVE.ordinal())
-                .writeVarint(index - resolve.voteIndex())
-                .writeVarint(resolve.timestampDelta());
+    }
+
+    private static boolean isPlainCommit(Command.Resolve resolve) {
         return resolve.resolution() == Command.Resolution.INSTALLED && !resolve.drop() && resolve.recordCount() == 0;
     }
 
-    private static boolean packDecision(long index, Command.Decision decision, ByteWriter target) {
-        target.writeByte(CommandCodec.Type.PACKED_DECISION.ordinal())
-                .writeVarint(index - decision.beginIndex())
-                .writeVarint(decision.clockMillis())
-                .writeVarint(decision.timestamp())
-                .writeRaw(decision.voteIds(), 0, decision.voteIds().length);
+    private static boolean isPlainCommit(Command.Decision decision) {
         return decision.outcome().length == 0 && decision.epoch() == 0 && decision.recordCount() == 0;
     }
 
-    private boolean packVote(long index, ByteReader body, ByteWriter target) {
+    private boolean appendPackedVote(long index, ByteReader body, ByteWriter target) {
         Position attempt = CommandCodec.readVoteAttempt(body);
         long timestamp = CommandCodec.readLeadingTimestamp(body);
         int countsOffset = body.getPosition();

@@ -77,7 +77,6 @@ public abstract class LeaderLog {
 
     private final EntryPacker packer = new EntryPacker();
     private @Nullable ByteWriter openVote;
-    private boolean packsEntries;
     private boolean serving = true;
 
     LeaderLog(
@@ -145,23 +144,13 @@ public abstract class LeaderLog {
     }
 
     public long appendCommand(Command command, boolean urgent) {
-        ByteWriter entry = replica.beginEntry();
-        CommandCodec.writeCommand(entry, command);
-        long index = endEntry(entry, urgent);
+        packer.writeCommand(replica.getLastIndex() + 1, command, isVersion6Active(), replica.beginEntry());
+        long index = replica.endEntry(urgent);
         observer.onCommand(index, command);
         return index;
     }
 
     public abstract boolean isVersion6Active();
-
-    private long endEntry(ByteWriter entry, boolean urgent) {
-        // A node's map can return to an earlier version in a recovery, and the packer must still see every entry.
-        packsEntries = packsEntries || isVersion6Active();
-        if (packsEntries) {
-            packer.packEntry(replica.getLastIndex() + 1, entry);
-        }
-        return replica.endEntry(urgent);
-    }
 
     void appendPeriodicCommand(Command command) {
         CommandCodec.writeCommand(replica.beginEntry(), command);
@@ -176,7 +165,10 @@ public abstract class LeaderLog {
     }
 
     public long endVote() {
-        return endEntry(Objects.requireNonNull(openVote), true);
+        if (isVersion6Active()) {
+            packer.packYesVote(replica.getLastIndex() + 1, Objects.requireNonNull(openVote));
+        }
+        return replica.endEntry(true);
     }
 
     ByteReader readUnappliedCommand(long index) {

@@ -110,7 +110,10 @@ class EntryPackerTest {
         var entry = new ByteWriter(0);
         CommandCodec.writeCommand(entry, command);
         byte[] expected = entry.toByteArray();
-        packer.packEntry(++lastIndex, entry);
+        packer.writeCommand(++lastIndex, command, true, entry.truncate(0));
+        if (command instanceof Command.Vote) {
+            packer.packYesVote(lastIndex, entry);
+        }
 
         var body = new ByteReader(entry.toByteArray());
         CommandCodec.Type type = CommandCodec.readType(body);
