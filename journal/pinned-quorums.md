@@ -103,6 +103,10 @@ None of these ways around the argument is safe within the fault model:
 | a drops its pin, and records that on c | a asks only b in sequence 6, and c is absent |
 | a records it in its witness | The witness is restored with the disk, which one site may do |
 
+One way is safe, but only for a partner outside the metadata group: a records in the cluster map that b's word no longer counts, and every recovery that relies on a partner first reads the current map.
+The metadata group cannot do that for itself, so a cluster with one node per site gains nothing. Sequence 6 would then need the metadata group too. It was not built: in sequence 8 the shards have already stopped
+during the outage, and starting b ends both stops.
+
 **Sequence 7 (H5) is the same choice at an earlier time.** The argument uses no property of the 40 s. For any delay t, a design can serve "b crashes t into the outage and reboots" or "b crashes t into the outage, and c starts", but not both.
 It holds with a suspension and a memory snapshot in place of the reboot and the copy ([H5](bugs/h5-reboot-during-site-outage.md)). So a shorter timeout fixes no sequence without breaking another that 0.3.0 served, and
 short outages are far more frequent than long ones. Before a and b have noticed the outage, b has promised nothing, and no timeout helps.
