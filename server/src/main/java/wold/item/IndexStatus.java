@@ -10,7 +10,7 @@ import wold.codec.ByteWriter;
  * @param indexedCount the items for which the backfill has found or written an entry
  * @param skippedCount the items that it has left without an entry, because their index key is invalid
  * @param duplicateKey the index key that two items of a {@link State#FAILED} or {@link #isFailing} index had, as a map
- * @param refusesNewKeys whether the index is unique, and was active before the recovery that started its backfill. It needs cluster version 5
+ * @param refusesNewKeys whether the index is unique, and was active before the recovery that started its backfill
  */
 public record IndexStatus(
         State state,
@@ -63,7 +63,7 @@ public record IndexStatus(
         return backfillPercent > 0 || indexedCount > 0;
     }
 
-    /** Returns whether the backfill has found a duplicate, and the shards are dropping the index. It needs cluster version 5. */
+    /** Returns whether the backfill has found a duplicate, and the shards are dropping the index. */
     public boolean isFailing() {
         return state == State.BACKFILLING && duplicateKey != null;
     }

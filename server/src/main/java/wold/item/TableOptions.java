@@ -11,7 +11,7 @@ import java.util.TreeMap;
  *
  * @param tags sorted by key
  * @param requiresInvocationId whether a write is refused if its resend could not be recognized
- * @param requiresIdempotency whether such a write is refused unless its repetition changes nothing more; needs cluster version 5
+ * @param requiresIdempotency whether such a write is refused unless its repetition changes nothing more
  * @param logsAccess whether the access log records each request that names the table
  */
 public record TableOptions(

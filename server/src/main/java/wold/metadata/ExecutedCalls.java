@@ -28,7 +28,7 @@ public record ExecutedCalls(List<Entry> entries, List<ExecutedRequest> requests)
     /** The result of a {@link MapRequest}. {@code tableId} is 0 unless it has a table. */
     record ExecutedRequest(long id, long arrivalMillis, MapStatus status, int tableId, int settingsVersion) {}
 
-    /** Describes the attempt that was executed. Only release 0.4.0 reads {@code isFirstAttempt}. */
+    /** Describes the attempt that was executed. The format has {@code isFirstAttempt}, which nothing reads. */
     record Entry(long callId, long signedSeconds, boolean isFirstAttempt) {
         /** Returns the id of its outcome among the requests. The date distinguishes the calls with one id that release 0.4.0 has executed. */
         long getOutcomeId() {

@@ -21,9 +21,9 @@ public enum MapStatus {
     UNAVAILABLE,
     /** The change was not sent, because too many others are unanswered. No message has this status. */
     THROTTLED,
-    /** The table or its stream is between two states. Before cluster version 5: NOT_FOUND and ALREADY_EXISTS. */
+    /** The table or its stream is between two states. */
     IN_TRANSITION,
-    /** The stream already has the requested state. Before cluster version 5: ALREADY_EXISTS. */
+    /** The stream already has the requested state. */
     STREAM_UNCHANGED;
 
     /** Clients that create their tables and streams at each start get many of these. */

@@ -38,7 +38,7 @@ public record Streams(
     /** Precedes {@code segments}, unless that is empty. No retention has this value. */
     private static final int SEGMENTS_TAG = 1;
 
-    /** Precedes a stream's state if it has a layout, which needs cluster version 5. No state has this ordinal. */
+    /** Precedes a stream's state if it has a layout. No state has this ordinal. */
     private static final int LAYOUT_TAG = 0x7f;
 
     public Optional<StreamDefinition> findStream(int streamId) {

@@ -45,7 +45,7 @@ public sealed interface TableUpdate {
         }
     }
 
-    /** Sets {@link TableOptions#requiresIdempotency}, together with {@code otherUpdate}. It needs cluster version 5. */
+    /** Sets {@link TableOptions#requiresIdempotency}, together with {@code otherUpdate}. */
     record IdempotencyChange(boolean isRequired, TableUpdate otherUpdate) implements TableUpdate {
         @Override
         public TableDefinition applyTo(TableDefinition table) {

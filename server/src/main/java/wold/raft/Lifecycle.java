@@ -219,7 +219,7 @@ public final class Lifecycle {
         group.log.reset(0, 0);
         group.storage.writeHardState(group.storage.getHardState().withRemoval(true, group.getConfiguration()));
         group.quorumPin.discardPin();
-        group.quorumPin.stopVouching();
+        group.quorumPin.stopAttesting();
         loop.syncQueue.runAfterSync(this::eraseStore);
     }
 

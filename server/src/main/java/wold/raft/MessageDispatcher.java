@@ -93,7 +93,7 @@ final class MessageDispatcher {
                 false,
                 group.storage.getHardState().isIncomplete(),
                 group.storage.copyDiskEpochs(),
-                group.quorumPin.getVouchedPin(senderId));
+                group.quorumPin.getAttestedPin(senderId));
         // The sender's epoch must survive a crash of this node.
         group.loop.syncQueue.runAfterSync(() -> group.sendMessage(senderId, reply));
         if (leader != null) {

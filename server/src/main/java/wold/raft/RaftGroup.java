@@ -454,7 +454,7 @@ public final class RaftGroup implements Replica {
         stopLeading();
         election.cancelCampaign();
         diskFence.claimEpoch();
-        quorumPin.stopVouching();
+        quorumPin.stopAttesting();
         recovery = new Recovery(this);
         requestTicks();
     }

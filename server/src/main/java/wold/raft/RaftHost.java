@@ -329,7 +329,7 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
 
     /**
      * Prepares the replicas that lack a voter for a start without the marker. Returns the number for which a partner has
-     * yet to vouch. Poll it for 0, with a deadline.
+     * yet to attest. Poll it for 0, with a deadline.
      */
     public int pinQuorumsForShutdown() {
         int pendingCount = 0;

@@ -87,7 +87,7 @@ public sealed interface RaftMessage {
      * What vote requests and replies say about their sender. In a pre-vote, {@code term} is not yet incremented.
      *
      * @param isLowPriority whether the sender is slow, and asks only voters that are slow too for a pre-vote
-     * @param vouchingIds the voters with whose votes that of a recovering sender counts, or nothing
+     * @param attestingIds the voters with whose votes that of a recovering sender counts, or nothing
      */
     record Ballot(
             boolean isPreVote,
@@ -99,7 +99,7 @@ public sealed interface RaftMessage {
             long lastTerm,
             long lastIndex,
             long diskEpoch,
-            List<Integer> vouchingIds) {
+            List<Integer> attestingIds) {
         void writeTo(ByteWriter writer) {
             writer.writeBoolean(isPreVote)
                     .writeVarint(term)
@@ -108,7 +108,7 @@ public sealed interface RaftMessage {
                     .writeBoolean(isIncomplete)
                     .writeBoolean(isLowPriority);
             writer.writeVarint(lastTerm).writeVarint(lastIndex).writeVarint(diskEpoch);
-            Configuration.writeNodeIds(writer, vouchingIds);
+            Configuration.writeNodeIds(writer, attestingIds);
         }
 
         public static Ballot readFrom(ByteReader body) {
@@ -212,7 +212,7 @@ public sealed interface RaftMessage {
      * @param leaderLastIndex 0 unless the sender leads
      * @param isConclusive a majority confirmed the sender as leader after the query; for a voter only from cluster version 5 on
      * @param isIncomplete the sender has no replica, or one that is new or has lost entries
-     * @param vouchedPin see {@link QuorumPin#getVouchedPin}
+     * @param attestedPin see {@link QuorumPin#getAttestedPin}
      */
     record TermReply(
             long nonce,
@@ -222,7 +222,7 @@ public sealed interface RaftMessage {
             boolean isConclusive,
             boolean isIncomplete,
             Map<Integer, DiskEpoch> diskEpochs,
-            List<Integer> vouchedPin)
+            List<Integer> attestedPin)
             implements RaftMessage {
         @Override
         public int getType() {
@@ -234,7 +234,7 @@ public sealed interface RaftMessage {
             configuration.writeTo(writer.writeLong(nonce).writeVarint(term));
             writer.writeVarint(leaderLastIndex).writeBoolean(isConclusive).writeBoolean(isIncomplete);
             DiskEpoch.writeEpochs(writer, diskEpochs);
-            Configuration.writeNodeIds(writer, vouchedPin);
+            Configuration.writeNodeIds(writer, attestedPin);
         }
     }
 
@@ -385,7 +385,7 @@ public sealed interface RaftMessage {
 
     /**
      * Names the sender's {@link QuorumPin}, or else the only voters that it reaches. With empty {@code nodeIds}, it asks the
-     * receiver to stop vouching, and to release its own pin.
+     * receiver to stop attesting, and to release its own pin.
      *
      * @param isStopping the sender's process is about to end; needs cluster version 5
      */
@@ -421,7 +421,7 @@ public sealed interface RaftMessage {
     record PinReply(
             long nonce,
             List<Integer> nodeIds,
-            boolean isVouching,
+            boolean isAttesting,
             long term,
             long lastTerm,
             long lastIndex,
@@ -437,7 +437,7 @@ public sealed interface RaftMessage {
         @Override
         public void writeTo(ByteWriter writer) {
             Configuration.writeNodeIds(writer.writeLong(nonce), nodeIds);
-            writer.writeBoolean(isVouching)
+            writer.writeBoolean(isAttesting)
                     .writeVarint(term)
                     .writeVarint(lastTerm)
                     .writeVarint(lastIndex)

@@ -229,7 +229,7 @@ public final class CheckCommand implements Callable<Integer> {
     private static void recordFailure(CheckRun run, Steps steps) throws InterruptedException {
         try {
             steps.runSteps();
-        } catch (BrokenPromiseException exception) {
+        } catch (FatalViolationException exception) {
             run.findings.addViolation(exception.promise, String.valueOf(exception.getMessage()));
         } catch (CommandException | UncheckedIOException exception) {
             run.findings.addViolation(Promise.NO_ERROR, "a step failed: " + exception.getMessage());

@@ -113,7 +113,7 @@ final class CheckRun implements AutoCloseable {
         globalIndexes.stopChanges();
         longestGap = recorder.commits.takeLongestGap(System.nanoTime());
         if (!workload.awaitOperations(recoveryTimeout.toSeconds())) {
-            throw new BrokenPromiseException(
+            throw new FatalViolationException(
                     Promise.MAJORITY_COMMITS, "tokens have no outcome after " + recoveryTimeout.toSeconds() + " s");
         }
         audit.waitForCommits(recoveryTimeout);

@@ -159,7 +159,7 @@ final class ClusterFaultInjector {
         List<String> names = listNames(target);
         for (String name : names) {
             if (stoppedNames.add(name) && !cluster.isRunning(name)) {
-                throw new BrokenPromiseException(Promise.NO_ERROR, "node=" + name + " has exited by itself");
+                throw new FatalViolationException(Promise.NO_ERROR, "node=" + name + " has exited by itself");
             }
         }
         Parallel.runTasks(names.size(), names.size(), index -> action.accept(names.get((int) index)));

@@ -51,13 +51,13 @@ final class FinalStateAudit {
         this.findings = findings;
     }
 
-    /** Throws {@link BrokenPromiseException} if {@code condition} has not held within {@code timeout}. */
+    /** Throws {@link FatalViolationException} if {@code condition} has not held within {@code timeout}. */
     void waitUntil(Promise promise, Duration timeout, Supplier<String> expectation, BooleanSupplier condition) {
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {
             long nowNanos = System.nanoTime();
             if (nowNanos - startNanos > timeout.toNanos()) {
-                throw new BrokenPromiseException(
+                throw new FatalViolationException(
                         promise, "expected within " + timeout.toSeconds() + " s: " + expectation.get());
             }
             long reportNanos = nextReportNanos.get();

@@ -80,7 +80,7 @@ record NamedSchedules(CheckRun run, ClusterFaultInjector faults, NodeInspector i
             }
             inspector.waitUntilRecovered();
         }
-        throw new BrokenPromiseException(
+        throw new FatalViolationException(
                 Promise.NO_PENDING_ITEM, MAX_CRASH_COUNT + " crashes left no prepared transaction to recover");
     }
 

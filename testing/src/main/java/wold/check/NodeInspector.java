@@ -79,7 +79,7 @@ record NodeInspector(LocalCluster cluster, CheckRun run) {
         for (ClusterStatus.NodeView view : status.nodes()) {
             String name = view.node().name();
             if (view.report() == null && !cluster.isRunning(name)) {
-                throw new BrokenPromiseException(Promise.NO_ERROR, "node=" + name + " has exited by itself");
+                throw new FatalViolationException(Promise.NO_ERROR, "node=" + name + " has exited by itself");
             }
         }
         return status.isSettled()

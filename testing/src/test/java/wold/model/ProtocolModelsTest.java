@@ -92,11 +92,11 @@ class ProtocolModelsTest {
     }
 
     @Test
-    void findsAViolationIfVouchingOutlastsItsQuorum() {
-        var rules = EnumSet.complementOf(EnumSet.of(ReplicaModel.Rule.VOUCHING_NEEDS_A_QUORUM));
+    void findsAViolationIfAttestingOutlastsItsQuorum() {
+        var rules = EnumSet.complementOf(EnumSet.of(ReplicaModel.Rule.ATTESTING_NEEDS_A_QUORUM));
         assertThatCode(() -> LongStream.range(0, 2_000)
                         .forEach(seed -> new SynchronousSchedule(seed, 3, rules).runScheduleAfterPin()))
-                .hasMessageStartingWith("partners vouch wrongly");
+                .hasMessageStartingWith("partners attest wrongly");
     }
 
     @ParameterizedTest
@@ -123,16 +123,16 @@ class ProtocolModelsTest {
                 "RESET_IN_AN_UNUSED_GENERATION",
                 "LEADER_COUNTS_AFTER_SYNC",
                 "SERVE_AFTER_SYNC",
-                "VOTER_CHANGE_ENDS_VOUCHING",
-                "VOUCHING_SURVIVES_A_REPLACEMENT",
-                "SKIP_ENDS_PARTIAL_VOUCHING",
-                "OUTSIDE_VOTE_ENDS_VOUCHING",
-                "VOUCH_IN_THE_PARTNERS_TERM",
-                "VOUCH_AFTER_RECOVERY",
-                "TERM_QUERY_ENDS_PREPARED_VOUCHING",
+                "VOTER_CHANGE_ENDS_ATTESTING",
+                "ATTESTING_SURVIVES_A_REPLACEMENT",
+                "SKIP_ENDS_PARTIAL_ATTESTING",
+                "OUTSIDE_VOTE_ENDS_ATTESTING",
+                "ATTEST_IN_THE_PARTNERS_TERM",
+                "ATTEST_AFTER_RECOVERY",
+                "TERM_QUERY_ENDS_PREPARED_ATTESTING",
                 "SKIP_ADOPTS_THE_NEXT_TERM",
                 "LEARNER_SKIP_ADOPTS_THE_NEXT_TERM",
-                "SKIP_NEEDS_A_QUORUM_WITHOUT_VOUCHING"
+                "SKIP_NEEDS_A_QUORUM_WITHOUT_ATTESTING"
             })
     void failsAScenarioWithoutARecoveryRule(ReplicaModel.Rule rule) {
         assertThat(ReplicaModel.runScenarios("without " + rule, EnumSet.complementOf(EnumSet.of(rule))))
@@ -144,11 +144,11 @@ class ProtocolModelsTest {
     @EnumSource(
             names = {
                 "PIN_EXCLUDES_SENDERS",
-                "VOUCH_AFTER_LOG",
-                "VOUCH_AFTER_TERM",
+                "ATTEST_AFTER_LOG",
+                "ATTEST_AFTER_TERM",
                 "RELEASE_NEEDS_EVERY_PARTNER",
                 "RECOVERY_DISCARDS_PIN",
-                "VOUCHED_RECOVERY_RESTORES_PIN"
+                "ATTESTED_RECOVERY_RESTORES_PIN"
             })
     void findsAViolationWithoutAPinRule(ReplicaModel.Rule rule) {
         var rules = EnumSet.complementOf(EnumSet.of(rule));

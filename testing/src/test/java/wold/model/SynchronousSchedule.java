@@ -67,7 +67,7 @@ final class SynchronousSchedule {
     }
 
     /**
-     * Starts from a serving leader and a minimal quorum of which a random subset is pinned and vouched for. Few schedules reach that
+     * Starts from a serving leader and a minimal quorum of which a random subset is pinned and attested for. Few schedules reach that
      * state by themselves, and then change the voters.
      */
     void runScheduleAfterPin() {

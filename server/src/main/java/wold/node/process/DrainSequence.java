@@ -32,7 +32,7 @@ final class DrainSequence {
 
         Future<Integer> countLeaders();
 
-        /** Returns the number of replicas for which a partner has yet to vouch. */
+        /** Returns the number of replicas for which a partner has yet to attest. */
         Future<Integer> pinQuorums();
 
         Future<?> closeListener();
@@ -62,7 +62,7 @@ final class DrainSequence {
         long deadlineNanos = clock.getNanos() + PREPARATION_TIMEOUT_NANOS;
         transferLeaders();
         waitUntilZero(
-                "replicas for which no partner vouches",
+                "replicas for which no partner attests",
                 Math.min(clock.getNanos() + PIN_TIMEOUT_NANOS, deadlineNanos),
                 steps::pinQuorums);
         drainRequests();

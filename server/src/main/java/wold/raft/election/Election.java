@@ -369,7 +369,7 @@ public final class Election {
         }
     }
 
-    /** A recovering replica may have lost committed entries, so its vote counts only if every voter agrees, or all that vouch for it. */
+    /** A recovering replica may have lost committed entries, so its vote counts only if every voter agrees, or all that attest for it. */
     private boolean hasWon(Map<Integer, Ballot> ballots) {
         Configuration configuration = group.getConfiguration();
         int regularWeight = 0;
@@ -380,14 +380,14 @@ public final class Election {
                 || (isRegularVote(ballots, loop.nodeId) && regularWeight >= configuration.getQuorumWeight());
     }
 
-    /** The partners that have vouched for a recovering voter hold every entry that it may have lost. */
+    /** The partners that have attested for a recovering voter hold every entry that it may have lost. */
     private static boolean isRegularVote(Map<Integer, Ballot> ballots, int nodeId) {
         Ballot ballot = ballots.get(nodeId);
         if (ballot == null || !ballot.isRecovering()) {
             return ballot != null;
         }
-        return !ballot.vouchingIds().isEmpty()
-                && ballot.vouchingIds().stream()
+        return !ballot.attestingIds().isEmpty()
+                && ballot.attestingIds().stream()
                         .map(ballots::get)
                         .allMatch(other -> other != null && !other.isRecovering());
     }
@@ -412,7 +412,7 @@ public final class Election {
                 group.log.getLastTerm(),
                 group.log.getLastIndex(),
                 group.diskFence.getOwnEpoch(),
-                group.getRecovery() == null ? List.of() : group.getRecovery().getVouchingIds());
+                group.getRecovery() == null ? List.of() : group.getRecovery().getAttestingIds());
     }
 
     private boolean isLowPriority() {

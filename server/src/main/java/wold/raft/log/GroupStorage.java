@@ -122,7 +122,6 @@ public final class GroupStorage {
         return outage;
     }
 
-    /** Needs cluster version 5. */
     public void writeOutage(Outage newOutage) {
         outage = newOutage;
         outage.writeTo(storage.beginRecord(shard).writeByte(OUTAGE_RECORD));

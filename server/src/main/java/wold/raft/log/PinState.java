@@ -8,7 +8,7 @@ import wold.codec.ByteWriter;
  * The durable state of a replica's pinned quorum.
  *
  * @param nodeIds the only quorum that the replica joins, with itself and in ascending order; empty without a pin
- * @param isReleasing whether it vouches no more, and waits until no partner does
+ * @param isReleasing whether it attests no more, and waits until no partner does
  */
 public record PinState(List<Integer> nodeIds, boolean isReleasing) {
     public static final PinState NONE = createActive(List.of());

@@ -57,7 +57,7 @@ public final class ConclusiveReplies {
                                 true,
                                 false,
                                 group.diskFence.copyDurableEpochs(),
-                                group.quorumPin.getVouchedPin(nodeId)));
+                                group.quorumPin.getAttestedPin(nodeId)));
             }
         });
         pendingQueryByNodeId.values().removeIf(query -> query.round() <= leader.getConfirmedRound());

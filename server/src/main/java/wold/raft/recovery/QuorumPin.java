@@ -20,12 +20,12 @@ import wold.raft.log.PinState;
 
 /**
  * Lets a replica recover while other voters are absent. If the remaining voters, its partners, are exactly a quorum and reach none
- * of the others, it pins that quorum, and then joins no other. The partners then vouch for it ({@link PinVouching}), so the
+ * of the others, it pins that quorum, and then joins no other. The partners then attest for it ({@link PinAttestation}), so the
  * absent voters know nothing that its recovery needs. A pin restricts only its own replica.
  *
  * <p>The transitions are unpinned, pinned, releasing, unpinned. The last one needs every partner's reply, or the proof of an election
- * without this replica, so that they no longer all vouch for it. A recovery suspends the pin, and keeps it only if every partner
- * vouches. A lost partner therefore stops a pinned replica even after the absent voters have returned (journal/pinned-quorums.md).
+ * without this replica, so that they no longer all attest for it. A recovery suspends the pin, and keeps it only if every partner
+ * attests. A lost partner therefore stops a pinned replica even after the absent voters have returned (journal/pinned-quorums.md).
  *
  * <p>The pin is a quorum at every step of the replacement of an absent voter, so it lasts until the last step has committed.
  */
@@ -43,7 +43,7 @@ public final class QuorumPin {
 
     private final RaftLoop loop;
     private final RaftGroup group;
-    private final PinVouching vouching;
+    private final PinAttestation attestation;
     private final OutageTimer outageTimer;
 
     /** Each partner's last valid reply to {@code nonce}. */
@@ -62,7 +62,7 @@ public final class QuorumPin {
     private long shutdownStartNanos;
     private long shutdownExpiryNanos;
 
-    /** Whether a partner waits for this replica's agreement, or for it to vouch. */
+    /** Whether a partner waits for this replica's agreement, or for it to attest. */
     private boolean isQueryRequested;
 
     /** Whether a node outside the pin has led or campaigned since it was set. This replica's configuration may not list that node. */
@@ -81,7 +81,7 @@ public final class QuorumPin {
         this.loop = group.loop;
         this.group = group;
         this.nonce = loop.nonce;
-        this.vouching = new PinVouching(group);
+        this.attestation = new PinAttestation(group);
         this.outageTimer = new OutageTimer(group);
     }
 
@@ -89,17 +89,17 @@ public final class QuorumPin {
         return TIMEOUTS_BEFORE_PIN * settings.electionTimeoutNanos();
     }
 
-    /** Returns the pinned quorum if this replica vouches for {@code nodeId}, and otherwise nothing. A recovering one may lack its own commits. */
-    public List<Integer> getVouchedPin(int nodeId) {
-        return group.isRecovering() ? List.of() : vouching.getVouchedPin(nodeId);
+    /** Returns the pinned quorum if this replica attests for {@code nodeId}, and otherwise nothing. A recovering one may lack its own commits. */
+    public List<Integer> getAttestedPin(int nodeId) {
+        return group.isRecovering() ? List.of() : attestation.getAttestedPin(nodeId);
     }
 
-    /** Returns whether the end of the recovery will make this replica vouch for every partner, except those that are suspected or have reported no pin. */
-    boolean isReadyToVouch() {
-        vouching.vouchIfCaughtUp();
+    /** Returns whether the end of the recovery will make this replica attest for every partner, except those that are suspected or have reported no pin. */
+    boolean isReadyToAttest() {
+        attestation.attestIfCaughtUp();
         return listPartners(getState().getActiveIds()).stream().allMatch(id -> {
             PinReply reply = repliesByNodeId.get(id);
-            return !vouching.getVouchedPin(id).isEmpty()
+            return !attestation.getAttestedPin(id).isEmpty()
                     || isSuspected(id)
                     || (reply != null && reply.nodeIds().isEmpty());
         });
@@ -118,7 +118,7 @@ public final class QuorumPin {
 
     /**
      * Pins the quorum after one election timeout of absence, which a pause does not reach, and lets the partners release their
-     * own pins. Returns whether to wait for that, or for a partner to vouch.
+     * own pins. Returns whether to wait for that, or for a partner to attest.
      */
     public boolean pinForShutdown() {
         if (!isStopping()) {
@@ -139,7 +139,7 @@ public final class QuorumPin {
                 || (partnerIds.isEmpty() && isNeededByMove());
     }
 
-    /** Returns whether a partner is shutting down. A change of the voters could end the vouching that its next start needs. */
+    /** Returns whether a partner is shutting down. A change of the voters could end the attestation that its next start needs. */
     public boolean hasStoppingPartner() {
         return agreementsByNodeId.values().stream()
                 .anyMatch(agreement -> agreement.isStopping()
@@ -151,20 +151,20 @@ public final class QuorumPin {
         return group.getRecovery() != null && !group.getRecovery().hasAdoptedTerm();
     }
 
-    public void stopVouching() {
-        vouching.stopVouching();
-        invalidateVouchingReplies();
+    public void stopAttesting() {
+        attestation.stopAttesting();
+        invalidateAttestingReplies();
     }
 
     /** Must follow each change of the voters. */
     public void observeVoters() {
-        vouching.observeVoters();
-        invalidateVouchingReplies();
+        attestation.observeVoters();
+        invalidateAttestingReplies();
     }
 
     /** Must precede the handling of a vote or a vote request, other than a pre-vote. */
     public void observeVote(int senderId) {
-        vouching.observeVote(senderId);
+        attestation.observeVote(senderId);
     }
 
     public void runMaintenance() {
@@ -189,7 +189,7 @@ public final class QuorumPin {
     /** Returns whether to handle a message of {@code type} from a node outside the pin. It does not advance {@code body}. */
     public boolean acceptOutsideMessage(int senderId, int type, ByteReader body) {
         if (readLeaderTerm(type, body) > group.getTerm()) {
-            // A partner took part in that election with a node outside the pin, and has stopped vouching.
+            // A partner took part in that election with a node outside the pin, and has stopped attesting.
             replaceState(PinState.NONE);
             loop.reachFaultPoint("raft.afterPinRelease");
             return true;
@@ -219,12 +219,12 @@ public final class QuorumPin {
     public void handleQuery(int senderId, PinQuery query) {
         boolean isRelease = query.nodeIds().isEmpty();
         if (isRelease) {
-            vouching.stopVouching(senderId);
+            attestation.stopAttesting(senderId);
             agreementsByNodeId.remove(senderId);
-            invalidateVouchingReplies();
+            invalidateAttestingReplies();
         }
-        // A partner that stops can vouch no more. One that releases its pin reaches another voter, unless it knows of
-        // this shutdown. The release of a suspended pin would only end the vouching that its recovery needs.
+        // A partner that stops can attest no more. One that releases its pin reaches another voter, unless it knows of
+        // this shutdown. The release of a suspended pin would only end the attestation that its recovery needs.
         if ((query.isStopping() || (isRelease && !isStopping() && !isSuspended()))
                 && getState().getActiveIds().contains(senderId)) {
             replaceState(getState().withRelease());
@@ -232,19 +232,19 @@ public final class QuorumPin {
         }
         if (!isRelease) {
             if (!group.isReady() || group.isRecovering()) {
-                // The log's position would prove nothing, and a refusal would stop the sender from vouching.
+                // The log's position would prove nothing, and a refusal would stop the sender from attesting.
                 return;
             }
             handleProposal(senderId, query);
             if (pinIfDue() && !query.isStopping() && !isStopping()) {
-                // A reply without a pin would tell a recovering sender that it need not wait to vouch for this replica.
+                // A reply without a pin would tell a recovering sender that it need not wait to attest for this replica.
                 return;
             }
         }
         var reply = new PinReply(
                 query.nonce(),
                 getState().getActiveIds(),
-                !getVouchedPin(senderId).isEmpty(),
+                !getAttestedPin(senderId).isEmpty(),
                 group.getTerm(),
                 group.log.getLastTerm(),
                 group.log.getLastIndex(),
@@ -263,19 +263,19 @@ public final class QuorumPin {
         repliesByNodeId.put(senderId, reply);
         if (getState().isReleasing()) {
             finishReleaseIfConfirmed();
-        } else if (canPrepareVouching()) {
-            vouching.handleReply(senderId, reply);
+        } else if (canPrepareAttesting()) {
+            attestation.handleReply(senderId, reply);
         }
     }
 
     /** A partner that recovers may discard its pin, so its earlier replies are invalid. */
     public void onTermQuery(int senderId) {
         if (group.isRecovering()) {
-            // This replica's answer does not vouch, so the end of its recovery must not either.
-            vouching.stopVouching(senderId);
+            // This replica's answer does not attest, so the end of its recovery must not either.
+            attestation.stopAttesting(senderId);
         }
         if (queriedIds.contains(senderId)) {
-            invalidateVouchingReplies();
+            invalidateAttestingReplies();
         }
         if (!group.getConfiguration().isVoter(senderId)) {
             sendAbsenceNotices(senderId);
@@ -311,7 +311,7 @@ public final class QuorumPin {
         }
     }
 
-    /** Makes {@code nodeId} stop vouching for this replica. The reply has no valid nonce. */
+    /** Makes {@code nodeId} stop attesting for this replica. The reply has no valid nonce. */
     void sendRelease(int nodeId) {
         group.sendMessage(nodeId, new PinQuery(nonce - 1, List.of(), false));
     }
@@ -357,7 +357,7 @@ public final class QuorumPin {
             return;
         }
         agreementsByNodeId.put(senderId, new Agreement(query.nodeIds(), query.isStopping(), loop.nowNanos));
-        if (getVouchedPin(senderId).isEmpty()) {
+        if (getAttestedPin(senderId).isEmpty()) {
             isQueryRequested = true;
             queryNanos = 0;
         }
@@ -367,10 +367,10 @@ public final class QuorumPin {
         return loop.nowNanos < shutdownExpiryNanos;
     }
 
-    /** A recovery that its partners have vouched for knows the term, so its log is comparable with theirs. */
-    private boolean canPrepareVouching() {
+    /** A recovery that its partners have attested for knows the term, so its log is comparable with theirs. */
+    private boolean canPrepareAttesting() {
         return group.getRecovery() == null
-                || !group.getRecovery().getVouchingIds().isEmpty();
+                || !group.getRecovery().getAttestingIds().isEmpty();
     }
 
     /** Returns whether a pin is due, but cannot be set yet. */
@@ -382,7 +382,7 @@ public final class QuorumPin {
             return true;
         }
         pinQuorum(findMinimalQuorum(0));
-        // The partners vouch only after this query.
+        // The partners attest only after this query.
         sendQueries();
         return false;
     }
@@ -405,7 +405,7 @@ public final class QuorumPin {
             releaseDelayStartNanos = loop.nowNanos;
         }
         if (hasOutsideRequest
-                || !vouching.isMinimalQuorum(pinnedIds)
+                || !attestation.isMinimalQuorum(pinnedIds)
                 || (hasReachableVoterOutside(pinnedIds) && group.isConfigurationCommitted())
                 || loop.nowNanos - releaseDelayStartNanos >= loop.settings.electionTimeoutNanos()) {
             replaceState(getState().withRelease());
@@ -445,7 +445,7 @@ public final class QuorumPin {
                                 || loop.getPeer(id).isAbsentSinceMonitoringStart())
                 && listPartners(nodeIds).stream().anyMatch(id -> {
                     Agreement agreement = agreementsByNodeId.get(id);
-                    return getVouchedPin(id).equals(nodeIds) && agreement != null && !agreement.isStopping();
+                    return getAttestedPin(id).equals(nodeIds) && agreement != null && !agreement.isStopping();
                 });
     }
 
@@ -461,14 +461,14 @@ public final class QuorumPin {
                         && loop.nowNanos - agreement.arrivalNanos() <= maxAgeNanos);
     }
 
-    /** Returns whether the partner does not depend on this process, and vouches unless it cannot or need not. */
+    /** Returns whether the partner does not depend on this process, and attests unless it cannot or need not. */
     private boolean isReadyForShutdown(int partnerId) {
         Agreement agreement = agreementsByNodeId.get(partnerId);
         PinReply reply = repliesByNodeId.get(partnerId);
         if (reply == null || !reply.nodeIds().isEmpty()) {
             return false;
         }
-        return reply.isVouching()
+        return reply.isAttesting()
                 || group.isRecovering()
                 || loop.storage.isLogSpaceLow()
                 || (agreement != null && agreement.isStopping());
@@ -507,7 +507,7 @@ public final class QuorumPin {
                 presentIds.containsAll(configuration.exchangedVoters()) ? List.of() : configuration.exchangedVoters();
         List<Integer> remainingIds =
                 presentIds.stream().filter(id -> !ignoredIds.contains(id)).toList();
-        return vouching.isMinimalQuorum(remainingIds) && remainingIds.stream().noneMatch(this::isSuspected)
+        return attestation.isMinimalQuorum(remainingIds) && remainingIds.stream().noneMatch(this::isSuspected)
                 ? remainingIds
                 : List.of();
     }
@@ -521,7 +521,7 @@ public final class QuorumPin {
 
     /** One exchanged voter does not count beside a minimal quorum, since it can replace none of its members. */
     private boolean hasReachableVoterOutside(List<Integer> nodeIds) {
-        return sumReachableWeightOutside(nodeIds) > (vouching.isMinimalQuorum(nodeIds) ? 1 : 0);
+        return sumReachableWeightOutside(nodeIds) > (attestation.isMinimalQuorum(nodeIds) ? 1 : 0);
     }
 
     /** A new process suspects no peer at first, so a voter must also have answered. */
@@ -544,7 +544,7 @@ public final class QuorumPin {
 
     void sendQueries() {
         boolean isReleasing = getState().isReleasing();
-        if (!canPrepareVouching() && !isReleasing && !isStopping()) {
+        if (!canPrepareAttesting() && !isReleasing && !isStopping()) {
             return;
         }
         List<Integer> nodeIds = findQuorumToQuery();
@@ -568,9 +568,9 @@ public final class QuorumPin {
     private boolean isSettledWith(int partnerId) {
         PinReply reply = repliesByNodeId.get(partnerId);
         return reply != null
-                && reply.isVouching()
+                && reply.isAttesting()
                 && (reply.nodeIds().isEmpty()
-                        || !vouching.getVouchedPin(partnerId).isEmpty());
+                        || !attestation.getAttestedPin(partnerId).isEmpty());
     }
 
     private void replaceState(PinState state) {
@@ -582,7 +582,7 @@ public final class QuorumPin {
     }
 
     /** During a release, the replies are confirmations, and nothing invalidates those. */
-    private void invalidateVouchingReplies() {
+    private void invalidateAttestingReplies() {
         if (!getState().isReleasing()) {
             invalidateReplies();
         }
@@ -591,7 +591,7 @@ public final class QuorumPin {
     private void invalidateReplies() {
         nonce++;
         repliesByNodeId.clear();
-        vouching.discardReplies();
+        attestation.discardReplies();
         queryNanos = 0;
     }
 

@@ -19,11 +19,11 @@ import wold.runtime.Generations;
  * of all other members as one in which it has voted. It then catches up with a leader of at least that term, through
  * the last index that this leader had after the query, or wins an election with every voter.
  *
- * <p>The partners of a {@link QuorumPin} that all vouch for the replica take the place of all other members. So does a quorum
+ * <p>The partners of a {@link QuorumPin} that all attest for the replica take the place of all other members. So does a quorum
  * that has confirmed its leader since the query, if the replica gives up the next term too. With that term, the
  * replies of all voters also take the place of absent learners.
  *
- * <p>After its partners have vouched for it, a follower finishes only once it can then vouch for them too. The shard would otherwise serve
+ * <p>After its partners have attested for it, a follower finishes only once it can then attest for them too. The shard would otherwise serve
  * while the crash of one of them could still stop it until the absent voters return.
  *
  * <p>The replies prove nothing if half of the voters are incomplete, because those alone may have elected a
@@ -39,7 +39,7 @@ public final class Recovery {
     /** The newest configuration known from the log or from any reply. */
     private Configuration configuration;
 
-    private List<Integer> vouchingIds = List.of();
+    private List<Integer> attestingIds = List.of();
     private long highestTerm;
     /** The term of a leader's conclusive reply to this replica as a voter, or 0. */
     private long confirmedTerm;
@@ -47,10 +47,10 @@ public final class Recovery {
     private long targetTerm;
     private long targetIndex;
     private long queryNanos;
-    /** In {@code vouchingTerm}, the recovery waits until this time to vouch for its partners. */
-    private long vouchingDeadlineNanos;
+    /** In {@code attestingTerm}, the recovery waits until this time to attest for its partners. */
+    private long attestingDeadlineNanos;
 
-    private long vouchingTerm;
+    private long attestingTerm;
     private boolean hasAdoptedTerm;
     private boolean isQuorumLost;
     private boolean isAwaitingBootstrap;
@@ -67,8 +67,8 @@ public final class Recovery {
         return hasAdoptedTerm;
     }
 
-    public List<Integer> getVouchingIds() {
-        return vouchingIds;
+    public List<Integer> getAttestingIds() {
+        return attestingIds;
     }
 
     public boolean isQuorumLost() {
@@ -100,7 +100,7 @@ public final class Recovery {
 
     public void tick() {
         group.requestTicks();
-        if (!vouchingIds.isEmpty()) {
+        if (!attestingIds.isEmpty()) {
             finishIfCaughtUp();
         }
         if (loop.nowNanos < queryNanos) {
@@ -153,7 +153,7 @@ public final class Recovery {
             if (reply.isConclusive() && isVoter) {
                 confirmedTerm = Math.max(confirmedTerm, reply.term());
             }
-            if ((reply.isConclusive() && !isVoter) || !listVouchingPartners().isEmpty()) {
+            if ((reply.isConclusive() && !isVoter) || !listAttestingPartners().isEmpty()) {
                 adoptTerm();
             } else if (getAwaitedNodeId() == NO_NODE) {
                 evaluateReplies();
@@ -174,7 +174,7 @@ public final class Recovery {
                 || targetIndex == 0
                 || targetTerm != group.getTerm()
                 || group.follower.getMatchIndex() < targetIndex
-                || (!vouchingIds.isEmpty() && !group.quorumPin.isReadyToVouch() && canWaitToVouch())) {
+                || (!attestingIds.isEmpty() && !group.quorumPin.isReadyToAttest() && canWaitToAttest())) {
             return;
         }
         isFinishing = true;
@@ -194,23 +194,23 @@ public final class Recovery {
     public void finishAsLeader() {
         writeDiskIdentity();
         group.finishRecovery();
-        if (!vouchingIds.isEmpty()) {
-            // A reply from before the election does not let this replica vouch.
+        if (!attestingIds.isEmpty()) {
+            // A reply from before the election does not let this replica attest.
             group.quorumPin.sendQueries();
         }
     }
 
-    /** The recovery then discards any pin. A quorum includes a partner of each, so those partners do not all vouch. */
+    /** The recovery then discards any pin. A quorum includes a partner of each, so those partners do not all attest. */
     private boolean canSkipMembers() {
         return hasConfirmingQuorum()
                 && repliesByNodeId.values().stream()
-                        .allMatch(reply -> reply.vouchedPin().isEmpty());
+                        .allMatch(reply -> reply.attestedPin().isEmpty());
     }
 
-    /** Returns whether the vouching of {@code nodeId} has not sufficed to adopt a term, and prevents the skip of absent members. */
+    /** Returns whether the attestation of {@code nodeId} has not sufficed to adopt a term, and prevents the skip of absent members. */
     private boolean blocksSkip(int nodeId) {
         RaftMessage.TermReply reply = repliesByNodeId.get(nodeId);
-        return !hasAdoptedTerm && reply != null && !reply.vouchedPin().isEmpty() && hasConfirmingQuorum();
+        return !hasAdoptedTerm && reply != null && !reply.attestedPin().isEmpty() && hasConfirmingQuorum();
     }
 
     private boolean hasConfirmingQuorum() {
@@ -338,35 +338,35 @@ public final class Recovery {
         adoptTerm();
     }
 
-    /** Returns the pinned quorum whose other members all vouch for this replica, or nothing. */
-    private List<Integer> findVouchedPin() {
+    /** Returns the pinned quorum whose other members all attest for this replica, or nothing. */
+    private List<Integer> findAttestedPin() {
         return repliesByNodeId.values().stream()
-                .map(RaftMessage.TermReply::vouchedPin)
-                .filter(pin -> !pin.isEmpty() && pin.stream().allMatch(id -> id == loop.nodeId || hasVouched(id, pin)))
+                .map(RaftMessage.TermReply::attestedPin)
+                .filter(pin -> !pin.isEmpty() && pin.stream().allMatch(id -> id == loop.nodeId || hasAttested(id, pin)))
                 .findFirst()
                 .orElse(List.of());
     }
 
-    private boolean hasVouched(int nodeId, List<Integer> pin) {
+    private boolean hasAttested(int nodeId, List<Integer> pin) {
         RaftMessage.TermReply reply = repliesByNodeId.get(nodeId);
         return reply != null
-                && reply.vouchedPin().equals(pin)
+                && reply.attestedPin().equals(pin)
                 && Generations.getGeneration(reply.term()) == Generations.getGeneration(group.getTerm());
     }
 
     /** A replica that is known to have lost entries asks every member, since one may know that a partner has lost some too. */
-    private List<Integer> listVouchingPartners() {
+    private List<Integer> listAttestingPartners() {
         return group.storage.getHardState().isIncomplete()
                 ? List.of()
-                : findVouchedPin().stream().filter(id -> id != loop.nodeId).toList();
+                : findAttestedPin().stream().filter(id -> id != loop.nodeId).toList();
     }
 
     private void adoptTerm() {
-        vouchingIds = listVouchingPartners();
-        List<Integer> pin = findVouchedPin();
+        attestingIds = listAttestingPartners();
+        List<Integer> pin = findAttestedPin();
         if (!pin.isEmpty()) {
             group.quorumPin.pinQuorum(pin);
-            loop.reachFaultPoint("raft.afterVouchedRecovery");
+            loop.reachFaultPoint("raft.afterAttestedRecovery");
         } else {
             group.quorumPin.discardPin();
         }
@@ -374,7 +374,7 @@ public final class Recovery {
         hasAdoptedTerm = true;
         isQuorumLost = false;
         group.adoptTerm(highestTerm);
-        if (!vouchingIds.isEmpty()) {
+        if (!attestingIds.isEmpty()) {
             group.quorumPin.sendQueries();
         }
         if (group.getLeaderId() == NO_NODE) {
@@ -384,12 +384,12 @@ public final class Recovery {
     }
 
     /** The first call in each term starts the timeout. Only a lost message or an unresponsive partner reaches it. */
-    private boolean canWaitToVouch() {
-        if (vouchingTerm != group.getTerm()) {
-            vouchingTerm = group.getTerm();
-            vouchingDeadlineNanos = loop.nowNanos + loop.settings.heartbeatNanos();
+    private boolean canWaitToAttest() {
+        if (attestingTerm != group.getTerm()) {
+            attestingTerm = group.getTerm();
+            attestingDeadlineNanos = loop.nowNanos + loop.settings.heartbeatNanos();
         }
-        return loop.nowNanos < vouchingDeadlineNanos;
+        return loop.nowNanos < attestingDeadlineNanos;
     }
 
     private void writeDiskIdentity() {

@@ -168,7 +168,7 @@ public final class AppliedStreams {
         }
     }
 
-    /** Needs cluster version 5. The child of a split does not inherit this part of the state. */
+    /** The child of a split does not inherit this part of the state. */
     public void writeWallTimes(ByteWriter writer) {
         FieldCodec.writeList(
                 writer,

@@ -29,7 +29,7 @@ public sealed interface StreamResult {
     /** {@code leaderId} is a node to ask instead, or {@code PeerStatus.NO_NODE}. */
     record Unavailable(int leaderId) implements StreamResult {}
 
-    /** The replica has refused to read rows because of its load. It needs cluster version 5. */
+    /** The replica has refused to read rows because of its load. */
     record Refused(Refusal refusal) implements StreamResult {}
 
     /** The first byte of the encoding. */

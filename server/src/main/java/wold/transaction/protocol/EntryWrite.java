@@ -26,7 +26,7 @@ public record EntryWrite(byte @Nullable [] value, String indexName, List<byte[]>
         NONE,
         /** The item keeps its key during a backfill, so the entry may belong to a duplicate. */
         KEPT,
-        /** The item has the key in a complete index, so the entry is its own and need not be read. It needs cluster version 5. */
+        /** The item has the key in a complete index, so the entry is its own and need not be read. */
         OWNED
     }
 

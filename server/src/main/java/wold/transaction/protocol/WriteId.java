@@ -92,7 +92,7 @@ public record WriteId(
                 null);
     }
 
-    /** Ends the message. Release 0.4.0 ignores it, so it is sent in every cluster version, and no leader can miss a record under it. */
+    /** Ends the message.  */
     void writeTrailer(ByteWriter writer) {
         if (sharedDigest != null) {
             FieldCodec.writeDigest(writer, sharedDigest);

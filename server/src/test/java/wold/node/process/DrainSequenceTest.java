@@ -44,7 +44,7 @@ class DrainSequenceTest {
         assertThat(warnings)
                 .containsExactly(
                         "stopping with 3 leaders left",
-                        "stopping with 2 replicas for which no partner vouches left",
+                        "stopping with 2 replicas for which no partner attests left",
                         "stopping with 1 requests or responses left");
         assertThat(measureInterval("pin", "listener")).isGreaterThan(Duration.ofSeconds(1));
         assertThat(measureInterval("refusal", "exit")).isGreaterThanOrEqualTo(Duration.ofSeconds(5));

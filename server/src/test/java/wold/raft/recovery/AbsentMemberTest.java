@@ -84,7 +84,7 @@ class AbsentMemberTest extends OutageFixture {
         assertCommit();
     }
 
-    /** Node 2 wins an election with node 4. Node 3 exchanges no vote with that node, so it alone keeps vouching. */
+    /** Node 2 wins an election with node 4. Node 3 exchanges no vote with that node, so it alone keeps attesting. */
     @Test
     void recoversAVoterThatStoppedInAnOutageAfterOneOfTwoAbsentVotersHasReturned() {
         cluster = TestCluster.startCluster(5, 5, 1, RaftSettings.DEFAULT);
@@ -105,9 +105,9 @@ class AbsentMemberTest extends OutageFixture {
         assertThat(cluster.getNode(1).getStatus(0).isRecovering()).isFalse();
     }
 
-    /** Node 2 leads throughout, so it exchanges no vote and keeps vouching. The other partner is absent. */
+    /** Node 2 leads throughout, so it exchanges no vote and keeps attesting. The other partner is absent. */
     @Test
-    void recoversAVoterForWhichOnlyTheLeaderVouches() {
+    void recoversAVoterForWhichOnlyTheLeaderAttests() {
         cluster = TestCluster.startCluster(5, 5, 1, RaftSettings.DEFAULT);
         cluster.getNode(4).crash();
         cluster.getNode(5).crash();
@@ -118,7 +118,7 @@ class AbsentMemberTest extends OutageFixture {
         cluster.runFor(3_000);
         cluster.getNode(3).crash();
         rebootNode(1);
-        assertThat(getGroup(2).quorumPin.getVouchedPin(1)).containsExactly(1, 2, 3);
+        assertThat(getGroup(2).quorumPin.getAttestedPin(1)).containsExactly(1, 2, 3);
         cluster.runFor(10_000);
 
         assertThat(cluster.getNode(1).getStatus(0).isRecovering()).isFalse();

@@ -265,7 +265,7 @@ class PinAvailabilityTest extends OutageFixture {
 
     /** Node 2 may have dropped its pin, and committed with node 1. */
     @Test
-    void stopsVouchingAfterAnElectionWithTheReturnedVoter() {
+    void stopsAttestingAfterAnElectionWithTheReturnedVoter() {
         stopNode(1);
         cluster.runFor(6_000);
         stopNode(2);
@@ -280,7 +280,7 @@ class PinAvailabilityTest extends OutageFixture {
     @Test
     @ExpectedToFail(
             value =
-                    "Node 2 cannot tell this from a partition in which node 3 still vouches (journal/pinned-quorums.md)",
+                    "Node 2 cannot tell this from a partition in which node 3 still attests (journal/pinned-quorums.md)",
             withExceptions = AssertionError.class)
     void commitsAfterAPartnerCrashesLateInAnOutageAndTheVoterReturns() {
         startOutage();
@@ -290,7 +290,7 @@ class PinAvailabilityTest extends OutageFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "H5: a partner that reboots too cannot vouch", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "H5: a partner that reboots too cannot attest", withExceptions = AssertionError.class)
     void commitsAfterBothPartnersRebootLateInAnOutage() {
         startOutage();
         List<TestNode> nodes = cluster.nodes.subList(1, 3);

@@ -129,7 +129,7 @@ class QuorumPinTest extends OutageFixture {
     }
 
     @Test
-    void doesNotVouchWithoutThePartnersEntries() {
+    void doesNotAttestWithoutThePartnersEntries() {
         cluster.isLost = envelope -> envelope.targetId() == 3 && envelope.type() == RaftMessage.APPEND;
         assertCommit();
         cluster.getNode(1).crash();
@@ -140,13 +140,13 @@ class QuorumPinTest extends OutageFixture {
 
     /** Node 3 has its partner's term and log, but could lack commits that it made without that partner. */
     @Test
-    void doesNotVouchWhileItRecovers() {
+    void doesNotAttestWhileItRecovers() {
         rebootNode2WhileNode3Recovers();
         assertWaits(2, WaitReason.TERM_OF_MEMBER, 1);
     }
 
     @Test
-    void doesNotVouchForAPartnerThatRebootedDuringItsRecovery() {
+    void doesNotAttestForAPartnerThatRebootedDuringItsRecovery() {
         rebootNode2WhileNode3Recovers();
         // No message about pins corrects node 3, and it exchanges no vote with node 1.
         cluster.isLost = envelope -> envelope.type() == RaftMessage.PIN_QUERY
@@ -155,7 +155,7 @@ class QuorumPinTest extends OutageFixture {
         cluster.runUntil(10_000, () -> !getGroup(3).isRecovering());
 
         assertThat(getGroup(2).storage.isPinned()).isFalse();
-        assertThat(getGroup(3).quorumPin.getVouchedPin(2)).isEmpty();
+        assertThat(getGroup(3).quorumPin.getAttestedPin(2)).isEmpty();
     }
 
     private void rebootNode2WhileNode3Recovers() {
@@ -168,7 +168,7 @@ class QuorumPinTest extends OutageFixture {
         rebootNode(2);
     }
 
-    /** The partner would still vouch for a copy of this disk that lacks the commits. */
+    /** The partner would still attest for a copy of this disk that lacks the commits. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void formsNoQuorumWithTheReturningVoterWhileThePartnerIsAway(boolean reboots) {

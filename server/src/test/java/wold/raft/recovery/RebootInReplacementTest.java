@@ -75,7 +75,7 @@ class RebootInReplacementTest extends OutageFixture {
         assertReplacementFinishes();
     }
 
-    /** The move starts while the node drains its requests, after its partner has vouched for it. */
+    /** The move starts while the node drains its requests, after its partner has attested for it. */
     @ParameterizedTest
     @MethodSource("listReboots")
     void commitsAfterAMoveAtTheEndOfAShutdown(int nodeId, int delayMillis) {
@@ -199,12 +199,12 @@ class RebootInReplacementTest extends OutageFixture {
     }
 
     @Test
-    void stopsVouchingIfThePinIsNoLongerAQuorum() {
+    void stopsAttestingIfThePinIsNoLongerAQuorum() {
         cluster = TestCluster.startCluster(3, 6, 1, RaftSettings.DEFAULT);
         startMove(OTHER_SITE_VOTERS, PIN_MILLIS, 0);
-        assertThat(getGroup(2).quorumPin.getVouchedPin(3)).containsExactly(2, 3);
+        assertThat(getGroup(2).quorumPin.getAttestedPin(3)).containsExactly(2, 3);
         cluster.runUntil(2_000, () -> isJoint(2));
-        assertThat(getGroup(2).quorumPin.getVouchedPin(3)).isEmpty();
+        assertThat(getGroup(2).quorumPin.getAttestedPin(3)).isEmpty();
     }
 
     @Test

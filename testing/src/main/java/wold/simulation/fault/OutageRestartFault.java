@@ -65,7 +65,7 @@ public final class OutageRestartFault {
 
     /**
      * The end of the safety phase cancels pending reboots, so a process can outlive its shutdown, which a real one cannot.
-     * A partner that is stopping does not vouch for {@code machine}.
+     * A partner that is stopping does not attest for {@code machine}.
      */
     private static void waitUntilShutdownsExpire(SimulatedCluster cluster, SimulatedMachine machine) {
         cluster.scheduler.runUntil(

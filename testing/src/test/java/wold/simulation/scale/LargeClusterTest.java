@@ -54,14 +54,14 @@ class LargeClusterTest {
         checkTraffic("idle");
         assertThat(commitOnEveryShard("healthy")).isLessThan(SECOND);
 
-        // A machine has three consecutive nodes. The victims share no shard, and include the metadata group's leader.
+        // A machine has three consecutive nodes. The failed nodes share no shard, and include the metadata group's leader.
         int machineCount = Math.max(3, cluster.machines.size() / 300);
-        List<Integer> victimIds = IntStream.range(0, machineCount)
+        List<Integer> failedNodeIds = IntStream.range(0, machineCount)
                 .map(index -> getTopology().getReplicas(SHARD_COUNT - index * SHARD_COUNT / machineCount)[index % 3])
                 .flatMap(id -> IntStream.of(id, id - 1, id - 2))
                 .boxed()
                 .toList();
-        victimIds.forEach(id -> cluster.machines.get(id - 1).cutPower(SimulatedMachine.UNTIL_STARTED));
+        failedNodeIds.forEach(id -> cluster.machines.get(id - 1).cutPower(SimulatedMachine.UNTIL_STARTED));
         assertThat(commitOnEveryShard("1% dead")).isLessThan(5 * SECOND);
         scheduler.runFor(45 * SECOND);
         checkTraffic("repair");
@@ -70,7 +70,7 @@ class LargeClusterTest {
         assertThat(getTopology().getNodes())
                 .filteredOn(node -> node.state() != NodeEntry.State.ACTIVE)
                 .extracting(NodeEntry::getId)
-                .containsExactlyInAnyOrderElementsOf(victimIds);
+                .containsExactlyInAnyOrderElementsOf(failedNodeIds);
 
         Runnable reconnectSite = cluster.isolateSite(SITE_A);
         assertThat(commitOnEveryShard("site cut off")).isLessThan(5 * SECOND);

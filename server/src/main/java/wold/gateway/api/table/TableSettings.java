@@ -52,7 +52,6 @@ final class TableSettings {
         TableOptions options = table.options();
         json.writeBooleanProperty(INVOCATION_ID_REQUIRED, options.requiresInvocationId())
                 .writeBooleanProperty(ACCESS_LOGGED, options.logsAccess());
-        // A backup passes the members to CreateTable, which rejects this one in release 0.4.0.
         if (options.requiresIdempotency()) {
             json.writeBooleanProperty(IDEMPOTENCY_REQUIRED, true);
         }

@@ -7,39 +7,39 @@ import wold.raft.RaftGroup;
 import wold.raft.RaftMessage.PinReply;
 
 /**
- * The partners for which a replica vouches, whether or not it has a {@link QuorumPin} itself. Nothing is stored, so that no disk
- * from an earlier time vouches.
+ * The partners for which a replica attests, whether or not it has a {@link QuorumPin} itself. Nothing is stored, so that no disk
+ * from an earlier time attests.
  */
-final class PinVouching {
+final class PinAttestation {
     private final RaftGroup group;
     private final Map<Integer, List<Integer>> pinByPartnerId = new TreeMap<>();
 
     /** Each partner's first valid reply in this term. A follower under load might never reach the latest one's position. */
     private final Map<Integer, PinReply> firstReplyByPartnerId = new TreeMap<>();
 
-    PinVouching(RaftGroup group) {
+    PinAttestation(RaftGroup group) {
         this.group = group;
     }
 
-    /** Returns the pinned quorum if this replica vouches for {@code partnerId}, and otherwise nothing. */
-    List<Integer> getVouchedPin(int partnerId) {
+    /** Returns the pinned quorum if this replica attests for {@code partnerId}, and otherwise nothing. */
+    List<Integer> getAttestedPin(int partnerId) {
         return pinByPartnerId.getOrDefault(partnerId, List.of());
     }
 
     void handleReply(int partnerId, PinReply reply) {
         if (!isMinimalQuorum(reply.nodeIds())) {
-            stopVouching(partnerId);
+            stopAttesting(partnerId);
             return;
         }
         firstReplyByPartnerId.merge(
                 partnerId,
                 reply,
                 (first, next) -> first.term() == next.term() && first.nodeIds().equals(next.nodeIds()) ? first : next);
-        vouchIfCaughtUp();
+        attestIfCaughtUp();
     }
 
-    /** Vouches once this replica is in the term, and has the log, that a partner had while it was pinned. */
-    void vouchIfCaughtUp() {
+    /** Attests once this replica is in the term, and has the log, that a partner had while it was pinned. */
+    void attestIfCaughtUp() {
         firstReplyByPartnerId.forEach((partnerId, reply) -> {
             if (reply.term() == group.getTerm()
                     && group.log.compareEnd(reply.lastTerm(), reply.lastIndex()) >= 0
@@ -59,12 +59,12 @@ final class PinVouching {
         pinByPartnerId.values().removeIf(nodeIds -> !isMinimalQuorum(nodeIds));
     }
 
-    void stopVouching(int partnerId) {
+    void stopAttesting(int partnerId) {
         pinByPartnerId.remove(partnerId);
         firstReplyByPartnerId.remove(partnerId);
     }
 
-    void stopVouching() {
+    void stopAttesting() {
         pinByPartnerId.clear();
         discardReplies();
     }
@@ -73,7 +73,7 @@ final class PinVouching {
         firstReplyByPartnerId.clear();
     }
 
-    /** Returns whether this replica may pin {@code nodeIds}, or vouch under that pin, in its current configuration. */
+    /** Returns whether this replica may pin {@code nodeIds}, or attest under that pin, in its current configuration. */
     boolean isMinimalQuorum(List<Integer> nodeIds) {
         return group.getConfiguration().isMinimalQuorum(nodeIds) && nodeIds.contains(group.loop.nodeId);
     }

@@ -1,10 +1,10 @@
 package wold.check;
 
 /** A violation after which a run cannot continue. */
-final class BrokenPromiseException extends RuntimeException {
+final class FatalViolationException extends RuntimeException {
     final Promise promise;
 
-    BrokenPromiseException(Promise promise, String message) {
+    FatalViolationException(Promise promise, String message) {
         super(message);
         this.promise = promise;
     }
