@@ -241,9 +241,9 @@ public final class ShardRanges {
     }
 
     /** Writes the lengths of the ranges and the differences of the ids, which compress well. */
-    public void writeTo(ByteWriter writer, int formatVersion) {
+    public void writeTo(ByteWriter writer) {
         writer.writeVarint(getGroupCount()).writeVarint(splits.size());
-        splits.forEach(split -> split.writeTo(writer, formatVersion));
+        splits.forEach(split -> split.writeTo(writer));
         writer.writeVarint(getDataShardCount()).writeVarint(metadataShard);
         int previousShard = 0;
         for (int index = 0; index < getDataShardCount(); index++) {

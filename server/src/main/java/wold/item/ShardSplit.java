@@ -76,13 +76,11 @@ public record ShardSplit(
     }
 
     /** Omits the child's id. */
-    public void writeTo(ByteWriter writer, int formatVersion) {
+    public void writeTo(ByteWriter writer) {
         writer.writeVarint(parent).writeInt((int) splitHash).writeVarint(initialVoters.size());
         initialVoters.forEach(writer::writeVarint);
         writer.writeByte(phase.ordinal()).writeLong(timestamp).writeVarint(ordinal);
-        if (formatVersion >= 5) {
-            writer.writeVarint(generation).writeVarint(sourceShard);
-        }
+        writer.writeVarint(generation).writeVarint(sourceShard);
     }
 
     public static ShardSplit readFrom(ByteReader reader, int child, int formatVersion) {

@@ -93,12 +93,11 @@ public final class ClusterMapCodec {
                 encodeNodeStates(topology),
                 encodeReplicas(topology),
                 encodeMovesAndLeaders(topology),
-                encodeRangesAndSites(topology, map.versions().activeVersion()),
+                encodeRangesAndSites(topology),
                 encodeCatalog(map),
                 encodeDeletedTables(map),
                 encodeSection(map.executedCalls()::writeTo),
-                encodeSection(writer ->
-                        map.tableDeletions().writeTo(writer, map.versions().activeVersion())),
+                encodeSection(map.tableDeletions()::writeTo),
                 encodeSection(map.streams()::writeTo),
                 encodeSection(map.versions()::writeTo),
                 encodeSection(map.settings()::writeTo),
@@ -226,10 +225,10 @@ public final class ClusterMapCodec {
         return writer;
     }
 
-    private static ByteWriter encodeRangesAndSites(Topology topology, int formatVersion) {
+    private static ByteWriter encodeRangesAndSites(Topology topology) {
         ByteWriter writer =
                 new ByteWriter(0).writeByte(topology.getLeaderPlacement().firstSitePercent());
-        topology.getRanges().writeTo(writer, formatVersion);
+        topology.getRanges().writeTo(writer);
         writeList(writer, topology.getSiteEntries(), ClusterMapCodec::writeSite);
         return writer;
     }

@@ -67,7 +67,7 @@ public sealed interface ControlMessage {
         }
     }
 
-    /** The parent of {@code child} has committed its {@code Split}, which the map of {@code mapVersion} lacks. It needs cluster version 5. */
+    /** The parent of {@code child} has committed its {@code Split}, which the map of {@code mapVersion} lacks. */
     record Handover(int child, long mapVersion) implements ControlMessage {
         @Override
         public int getType() {

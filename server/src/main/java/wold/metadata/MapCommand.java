@@ -45,7 +45,7 @@ public sealed interface MapCommand {
 
     record SetStreamRetention(int retentionSeconds) implements MapCommand {}
 
-    /** A node has expired the stream records below {@code timestamp}. It needs cluster version 5. */
+    /** A node has expired the stream records below {@code timestamp}. */
     record RecordStreamExpiry(long timestamp) implements MapCommand {}
 
     record UpdateTable(String name, UUID tableId, TableUpdate update) implements MapCommand {}
@@ -59,7 +59,7 @@ public sealed interface MapCommand {
     /** Every shard has confirmed the table's {@code state}. */
     record CompleteTransition(String name, UUID tableId, TableDefinition.State state) implements MapCommand {}
 
-    /** Every shard rejects the tables that these have replaced. It needs cluster version 5. */
+    /** Every shard rejects the tables that these have replaced. */
     record CompleteReplacements(List<UUID> tableIds) implements MapCommand {}
 
     /** Every shard has dropped the deleted table. */
@@ -101,7 +101,7 @@ public sealed interface MapCommand {
 
     record AdvanceSplit(int child, ShardSplit.Phase phase, long timestamp) implements MapCommand {}
 
-    /** Gives splits the phase PUBLISHED, in which their source shards copy what the children lack after a reset. It needs cluster version 5. */
+    /** Gives splits the phase PUBLISHED, in which their source shards copy what the children lack after a reset. */
     record ReopenSplits(List<ShardSplit> splits) implements MapCommand {}
 
     record AddNode(Member member) implements MapCommand {}

@@ -243,9 +243,7 @@ public final class MapCommandCodec {
             case MapCommand.ReopenSplits reopen -> {
                 writeEnum(writer, CommandType.REOPEN_SPLITS);
                 ClusterMapCodec.writeList(
-                        writer,
-                        reopen.splits(),
-                        (target, split) -> split.writeTo(target.writeVarint(split.child()), SPLIT_FORMAT_VERSION));
+                        writer, reopen.splits(), (target, split) -> split.writeTo(target.writeVarint(split.child())));
             }
             case MapCommand.UpdateSite update -> {
                 writeEnum(writer, CommandType.UPDATE_SITE);

@@ -116,7 +116,7 @@ public record TableDeletions(
                 .orElse(new Tombstone(nameHash, 0, 0, evictedNumber, evictedNumber));
     }
 
-    void writeTo(ByteWriter writer, int formatVersion) {
+    void writeTo(ByteWriter writer) {
         ClusterMapCodec.writeList(
                 writer.writeVarint(count).writeVarint(evictedNumber),
                 tombstones,
@@ -125,10 +125,8 @@ public record TableDeletions(
                         .writeVarint(tombstone.legacyTableId())
                         .writeVarint(tombstone.number())
                         .writeVarint(tombstone.previousNumber()));
-        if (formatVersion >= 5) {
-            predecessors.writeTo(writer);
-            removedIndexes.writeTo(writer);
-        }
+        predecessors.writeTo(writer);
+        removedIndexes.writeTo(writer);
     }
 
     static TableDeletions readFrom(ByteReader reader, int formatVersion) {

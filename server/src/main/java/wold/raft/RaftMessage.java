@@ -210,7 +210,7 @@ public sealed interface RaftMessage {
      * The answer to a {@link TermQuery}.
      *
      * @param leaderLastIndex 0 unless the sender leads
-     * @param isConclusive a majority confirmed the sender as leader after the query; for a voter only from cluster version 5 on
+     * @param isConclusive a majority confirmed the sender as leader after the query
      * @param isIncomplete the sender has no replica, or one that is new or has lost entries
      * @param attestedPin see {@link QuorumPin#getAttestedPin}
      */
@@ -387,7 +387,7 @@ public sealed interface RaftMessage {
      * Names the sender's {@link QuorumPin}, or else the only voters that it reaches. With empty {@code nodeIds}, it asks the
      * receiver to stop attesting, and to release its own pin.
      *
-     * @param isStopping the sender's process is about to end; needs cluster version 5
+     * @param isStopping the sender's process is about to end
      */
     record PinQuery(long nonce, List<Integer> nodeIds, boolean isStopping) implements RaftMessage {
         @Override

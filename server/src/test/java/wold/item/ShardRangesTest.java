@@ -47,7 +47,7 @@ class ShardRangesTest {
             var original = new ShardRanges(
                     starts, ids.stream().mapToInt(Integer::intValue).toArray(), metadataShard);
             var writer = new ByteWriter(0);
-            original.writeTo(writer, 5);
+            original.writeTo(writer);
             ShardRanges ranges = ShardRanges.readFrom(new ByteReader(writer.toByteArray()), 5);
 
             assertThat(ranges).isEqualTo(original);

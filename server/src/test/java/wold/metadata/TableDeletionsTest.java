@@ -26,7 +26,7 @@ class TableDeletionsTest {
                 .isTrue();
 
         var writer = new ByteWriter(0);
-        deletions.writeTo(writer, 5);
+        deletions.writeTo(writer);
         assertThat(TableDeletions.readFrom(new ByteReader(writer.toByteArray()), 5))
                 .isEqualTo(deletions);
     }

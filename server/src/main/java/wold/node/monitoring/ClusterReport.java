@@ -1,7 +1,6 @@
 package wold.node.monitoring;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,13 +29,6 @@ public record ClusterReport(
         List<Range> ranges,
         List<Site> sites,
         List<ShardSplit> splits) {
-
-    public ClusterReport {
-        // Releases before 0.4.0 omit these.
-        ranges = Objects.requireNonNullElse(ranges, List.of());
-        splits = Objects.requireNonNullElse(splits, List.of());
-        sites = Objects.requireNonNullElseGet(sites, () -> Topology.createDefaultSites(leaderSites));
-    }
 
     /** The hashes from {@code startHash} to the start of the next range. */
     public record Range(int shard, long startHash) {}
@@ -70,11 +62,7 @@ public record ClusterReport(
                 topology.getRanges().getSplits());
     }
 
-    /** A report without {@code ranges} is from a release whose ranges are equal. */
     public ShardRanges createRangeTable() {
-        if (ranges.isEmpty()) {
-            return ShardRanges.createEqual(preferredLeaderIds.size() - 1);
-        }
         Set<Integer> dataShards = ranges.stream().map(Range::shard).collect(Collectors.toSet());
         return new ShardRanges(
                 ranges.stream().mapToLong(Range::startHash).toArray(),

@@ -15,23 +15,19 @@ import wold.transaction.support.TransactionStatistics;
 /**
  * The response of {@code DescribeNode}. Counts run from {@code startMillis}, the start of the process.
  *
- * @param clusterId null before release 0.4.0
- * @param versions null before release 0.4.0
- * @param settings null before release 0.4.0
  * @param unreadyReason null if the node is ready
  * @param ledShards the shards that this node serves as leader
- * @param deletedTableBytes about what the purge of all deleted tables would free on this node; null before release 0.5.0
+ * @param deletedTableBytes about what the purge of all deleted tables would free on this node
  * @param latencyMicros a compressed HdrHistogram of all requests
- * @param retransmissionRateByPeer by node name, for the links to other sites that lose packets; null before release 0.4.0
- * @param slowdown null before release 0.4.0
+ * @param retransmissionRateByPeer by node name, for the links to other sites that lose packets
  * @param certificate null without TLS
  * @param backups null before release 0.6.0
  */
 public record NodeReport(
         int id,
-        @Nullable String clusterId,
-        @Nullable NodeVersions versions,
-        @Nullable Settings settings,
+        String clusterId,
+        NodeVersions versions,
+        Settings settings,
         long startMillis,
         @Nullable String unreadyReason,
         boolean warmingUp,
@@ -40,7 +36,7 @@ public record NodeReport(
         List<Integer> ledShards,
         List<WaitingReplica> waitingReplicas,
         LoopStorage.Pressure pressure,
-        @Nullable Long deletedTableBytes,
+        long deletedTableBytes,
         long maxLagEntries,
         long oldestMarkMillis,
         long ledgerEntryCount,
@@ -50,8 +46,8 @@ public record NodeReport(
         long conflictCount,
         byte[] latencyMicros,
         List<ContendedKey> contendedKeys,
-        @Nullable Map<String, Double> retransmissionRateByPeer,
-        @Nullable Slowdown slowdown,
+        Map<String, Double> retransmissionRateByPeer,
+        Slowdown slowdown,
         @Nullable CertificateStatus certificate,
         @Nullable BackupReport backups) {
 

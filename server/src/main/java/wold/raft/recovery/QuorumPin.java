@@ -237,7 +237,8 @@ public final class QuorumPin {
             }
             handleProposal(senderId, query);
             if (pinIfDue() && !query.isStopping() && !isStopping()) {
-                // A reply without a pin would tell a recovering sender that it need not wait to attest for this replica.
+                // A reply without a pin would tell a recovering sender that it need not wait to attest for this
+                // replica.
                 return;
             }
         }
@@ -507,7 +508,8 @@ public final class QuorumPin {
                 presentIds.containsAll(configuration.exchangedVoters()) ? List.of() : configuration.exchangedVoters();
         List<Integer> remainingIds =
                 presentIds.stream().filter(id -> !ignoredIds.contains(id)).toList();
-        return attestation.isMinimalQuorum(remainingIds) && remainingIds.stream().noneMatch(this::isSuspected)
+        return attestation.isMinimalQuorum(remainingIds)
+                        && remainingIds.stream().noneMatch(this::isSuspected)
                 ? remainingIds
                 : List.of();
     }

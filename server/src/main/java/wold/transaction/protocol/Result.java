@@ -105,7 +105,7 @@ public sealed interface Result {
      * An atomic page of a range.
      *
      * @param exhausted whether the range has no rows after these; if false, {@code rows} is not empty, or {@code endKey} is present
-     * @param endKey if present, the range has no further rows below it. Only a scan that writes would starve, or that lacks time, gets one, from cluster version 5.
+     * @param endKey if present, the range has no further rows below it. Only a scan that writes would starve, or that lacks time, gets one.
      */
     record Page(List<Row> rows, boolean exhausted, byte @Nullable [] endKey) implements Result {
         public Page(List<Row> rows, boolean exhausted) {

@@ -54,7 +54,8 @@ class LargeClusterTest {
         checkTraffic("idle");
         assertThat(commitOnEveryShard("healthy")).isLessThan(SECOND);
 
-        // A machine has three consecutive nodes. The failed nodes share no shard, and include the metadata group's leader.
+        // A machine has three consecutive nodes. The failed nodes share no shard, and include the metadata group's
+        // leader.
         int machineCount = Math.max(3, cluster.machines.size() / 300);
         List<Integer> failedNodeIds = IntStream.range(0, machineCount)
                 .map(index -> getTopology().getReplicas(SHARD_COUNT - index * SHARD_COUNT / machineCount)[index % 3])

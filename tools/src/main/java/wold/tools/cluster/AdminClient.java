@@ -168,7 +168,7 @@ public final class AdminClient implements AutoCloseable {
         throw new CommandException("no node answered " + operation + ":\n  " + String.join("\n  ", failures));
     }
 
-    /** Skips the nodes that cannot read the current map. A node of release 0.4.0 answers from its cache. */
+    /** Skips the nodes that cannot read the current map.  */
     public ClusterReport fetchCurrentPlacement() {
         return OperatorApi.MAPPER.treeToValue(
                 callCluster("DescribeCluster", Map.of("ConsistentRead", true)), ClusterReport.class);

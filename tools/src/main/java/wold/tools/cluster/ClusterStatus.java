@@ -21,7 +21,6 @@ import wold.node.backup.BackupReport;
 import wold.node.monitoring.ClusterReport;
 import wold.node.monitoring.NodeReport;
 import wold.node.monitoring.NodeVersions;
-import wold.node.monitoring.Slowdown;
 import wold.node.tls.CertificateStatus;
 import wold.raft.ReplicaStatus;
 import wold.routing.NodeEntry;
@@ -47,7 +46,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                     .anyMatch(failure::startsWith);
         }
 
-        /** Is empty if the node did not answer, or runs a release before 0.4.0. */
+        /** Is empty if the node did not answer. */
         public Optional<NodeVersions> findVersions() {
             return Optional.ofNullable(report).map(NodeReport::versions);
         }
@@ -61,13 +60,13 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
             List<String> warnings = new ArrayList<>();
             if (report != null && report.pressure() != LoopStorage.Pressure.NONE) {
                 warnings.add("refuses writes: " + report.pressure());
-                long deletedBytes = Objects.requireNonNullElse(report.deletedTableBytes(), 0L);
+                long deletedBytes = report.deletedTableBytes();
                 if (report.pressure() == LoopStorage.Pressure.DISK_FULL && deletedBytes > 0) {
                     warnings.add("`wold table purge` of the deleted tables would free about "
                             + Math.ceilDiv(deletedBytes, 1 << 20) + " MiB");
                 }
             }
-            if (report != null && report.retransmissionRateByPeer() != null) {
+            if (report != null) {
                 describeLossyLinks(report.retransmissionRateByPeer()).ifPresent(warnings::add);
             }
             CertificateStatus certificate = report == null ? null : report.certificate();
@@ -103,11 +102,11 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
         return new ClusterStatus(nodes, placement);
     }
 
-    /** A node that missed a rollback accepts the same access keys, and its map and logs can appear to be the newest. */
+    /** A node of another cluster can accept the same access keys, and its map and logs can appear to be the newest. */
     private static void checkClusterIds(List<NodeView> nodes) {
         Map<String, List<String>> namesByClusterId = new TreeMap<>();
         for (NodeView view : nodes) {
-            if (view.report() != null && view.report().clusterId() != null) {
+            if (view.report() != null) {
                 namesByClusterId
                         .computeIfAbsent(view.report().clusterId(), _ -> new ArrayList<>())
                         .add(view.node().name());
@@ -227,8 +226,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
                 parts.add("warming up");
             }
             parts.addAll(view.listWarnings());
-            parts.addAll(
-                    Objects.requireNonNullElse(report.slowdown(), Slowdown.NONE).listWarnings());
+            parts.addAll(report.slowdown().listWarnings());
         }
         NodeEntry.State state = findState(view.node().name());
         if (state != null && state != NodeEntry.State.ACTIVE) {
@@ -284,7 +282,7 @@ public record ClusterStatus(List<NodeView> nodes, @Nullable ClusterReport placem
     public List<String> listSettingDifferences() {
         Map<String, List<String>> namesByDifference = new TreeMap<>();
         for (NodeView view : nodes) {
-            if (view.report() != null && view.report().settings() != null) {
+            if (view.report() != null) {
                 for (String difference : view.report().settings().differences()) {
                     namesByDifference
                             .computeIfAbsent(difference, _ -> new ArrayList<>())

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import wold.node.admin.OperatorApi;
 import wold.node.monitoring.ClusterReport;
 
-/** Responses that are incomplete, or come from an earlier release. */
+/** Responses that are incomplete. */
 class NodeResponseTest {
     @Test
     @Timeout(30)
@@ -70,17 +70,9 @@ class NodeResponseTest {
     }
 
     @Test
-    void formatsTheClusterReportOfTheFirstRelease() {
-        ClusterReport report = OperatorApi.MAPPER.readValue("""
-                {"Nodes":[],"LeaderSites":["a"],"PreferredLeaderIds":[1],"FollowerIds":[[2,3]],"MoveCount":0}
-                """, ClusterReport.class);
-        assertThat(new ClusterStatus(List.of(), report).formatText()).contains("Leader site: a");
-    }
-
-    @Test
     void ignoresARemovedNodeOfAnOutdatedClusterFile() {
         ClusterReport report = OperatorApi.MAPPER.readValue("""
-                {"Nodes":[{"Id":3,"Name":"c0","State":"REMOVED"}],"LeaderSites":["a"],"PreferredLeaderIds":[],"MoveCount":0}
+                {"Nodes":[{"Id":3,"Name":"c0","State":"REMOVED"}],"LeaderSites":["a"],"PreferredLeaderIds":[],"Splits":[],"MoveCount":0}
                 """, ClusterReport.class);
         var node = new ClusterFile.Node(3, "c0", "c", "http://127.0.0.1:1", null, null, false);
         var status = new ClusterStatus(List.of(new ClusterStatus.NodeView(node, null, "refused")), report);
