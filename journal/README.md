@@ -86,6 +86,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [write-ahead-log](write-ahead-log.md): One log per node, which tells a torn tail from damage and detects an old disk.
 - [storage-engine](storage-engine.md): A partitioned LSM engine in Java replaces RocksDB.
 - [item-store](item-store.md): Write buffers, row cache and key filter, and the tuning of RocksDB before its replacement.
+- [cache-misses](cache-misses.md): The row cache gets the memory that ledger and buffers do not need, and disk reads start in batches.
 
 ## Overload
 
@@ -111,6 +112,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [two-paths](two-paths.md): Periods follow the load, and hot votes get iterations of their own.
 - [loop-period](loop-period.md): The loop period grows while the cores are busy.
 - [transport-cpu](transport-cpu.md): epoll and BoringSSL stay; io_uring, other allocators and faster LZ4 settings gain nothing.
+- [packed-entries](packed-entries.md): Rows and programs travel as differences from recent ones, which takes a purchase from 2,470 to 1,026 bytes between sites.
 - [packet-loss](packet-loss.md): Links between sites stripe frames over several connections, with parity.
 - [link-threads](link-threads.md): Separate threads compress, encrypt and send the loops' frames.
 - [loop-cycle](loop-cycle.md): A busy node reads its links, runs its loops, sends and syncs in one cycle.
