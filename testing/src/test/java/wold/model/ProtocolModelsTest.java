@@ -38,7 +38,7 @@ class ProtocolModelsTest {
 
     /** The long search finds these seeds. */
     @ParameterizedTest
-    @CsvSource({"PEER_REJECT_CASCADES, 10636", "PEER_ORPHAN_RELEASE_COMMITS_FIRST, 65872"})
+    @CsvSource({"PEER_REJECT_CASCADES, 9035", "PEER_ORPHAN_RELEASE_CONFIRMS_TERM, 60905"})
     void findsAViolationWithoutARareRecordRule(TransactionModel.Rule rule, long seed) {
         assertThat(TransactionModel.runSchedule(seed, EnumSet.allOf(TransactionModel.Rule.class)))
                 .isNull();

@@ -22,7 +22,7 @@ final class RecordOrderModel {
     /** The search finds a violation without any one of these rules. */
     enum Rule {
         KEY_EXCEEDS_EARLIER_KEYS,
-        PEER_CHECKS_KEY,
+        /** A record without peers takes the highest key of its predecessors. */
         KEY_WITHOUT_PEERS,
         REJECT_CASCADES_OVER_ALL_ITEMS,
         TIMESTAMP_EXCEEDS_PREDECESSORS
@@ -53,17 +53,12 @@ final class RecordOrderModel {
         final List<Shard> participants = shards.stream()
                 .filter(shard -> !shard.listItems(this).isEmpty())
                 .toList();
-        final Set<Shard> recordedShards = new HashSet<>();
         final Map<Shard, List<List<Transaction>>> durableVotes = new HashMap<>();
         final Map<Shard, Integer> timestamps = new HashMap<>();
-        int orderKey;
+        int orderKey = random.nextInt(1, MAX_CLOCK);
 
         int getCommitTimestamp() {
             return Collections.max(timestamps.values());
-        }
-
-        boolean hasOrderKey() {
-            return participants.size() > 1 || rules.contains(Rule.KEY_WITHOUT_PEERS);
         }
     }
 
@@ -125,27 +120,30 @@ final class RecordOrderModel {
                 reportVote(
                         transaction,
                         listItems(transaction).stream().map(this::getValue).toList());
-            } else if (index >= inheritedCount) {
+            } else if (listPredecessors(transaction).stream().anyMatch(other -> preparedRecords.contains(other) && !isInherited(other))) {
                 rejectRecord(transaction);
             }
         }
 
-        /** A repeated Record finds that the first one was lost, and abandons the attempt. */
+        private boolean isInherited(Transaction transaction) {
+            return log.indexOf(new Entry(EntryType.RECORD, transaction)) < inheritedCount;
+        }
+
+        /** A lost record is appended again, with the same key. */
         private void appendRecord(Transaction transaction) {
-            boolean isFirst = equals(transaction.participants.getFirst());
-            if (!isFirst && transaction.orderKey == 0) {
+            if (transaction.durableVotes.containsKey(this)) {
                 return;
             }
-            int lastKey = listPredecessors(transaction).stream()
-                    .filter(Transaction::hasOrderKey)
+            // Each item's last record has its highest key.
+            int lastKey = listItems(transaction).stream()
+                    .flatMap(item -> listUnresolvedRecords().reversed().stream().filter(other -> other.items.contains(item)).limit(1))
                     .mapToInt(other -> other.orderKey)
                     .reduce(0, Math::max);
-            boolean isRepeated = !transaction.recordedShards.add(this);
-            if (isFirst && !isRepeated) {
-                transaction.orderKey = Math.max(
-                        random.nextInt(1, MAX_CLOCK), rules.contains(Rule.KEY_EXCEEDS_EARLIER_KEYS) ? lastKey + 1 : 0);
+            boolean hasPeers = transaction.participants.size() > 1;
+            if (!hasPeers) {
+                transaction.orderKey = rules.contains(Rule.KEY_WITHOUT_PEERS) ? lastKey : 0;
             }
-            if (isRepeated || (!isFirst && transaction.orderKey <= lastKey && rules.contains(Rule.PEER_CHECKS_KEY))) {
+            if (hasPeers && transaction.orderKey <= lastKey && rules.contains(Rule.KEY_EXCEEDS_EARLIER_KEYS)) {
                 reportVote(transaction, NO_VOTE);
             } else {
                 transaction.timestamps.put(this, ++lastTimestamp);

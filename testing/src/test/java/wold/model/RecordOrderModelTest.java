@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RecordOrderModelTest {
-    private static final int SCHEDULE_COUNT = 20_000;
+    private static final int SCHEDULE_COUNT = 80_000;
 
     @Test
     void findsNoViolationWithAllRules() {

@@ -20,7 +20,6 @@ import wold.model.TransactionModel.LoggedRecord;
 import wold.model.TransactionModel.Message;
 import wold.model.TransactionModel.ModelState;
 import wold.model.TransactionModel.OrphanRelease;
-import wold.model.TransactionModel.OrphanedRecord;
 import wold.model.TransactionModel.Outcome;
 import wold.model.TransactionModel.PeerVote;
 import wold.model.TransactionModel.Prepare;
@@ -38,18 +37,17 @@ import wold.model.TransactionModel.Result;
 import wold.model.TransactionModel.Rule;
 import wold.model.TransactionModel.SendRecord;
 import wold.model.TransactionModel.ShardState;
-import wold.model.TransactionModel.TentativeVote;
 import wold.model.TransactionModel.Vote;
 
 /**
  * The steps of {@link TransactionModel} for hot items. A {@link Deferral} is the request for a record. A Prepare can
- * arrive at any time and conflicts with every record, which covers the conflict window and a forwarded refusal.
+ * arrive at any time and conflicts with every record, which covers the conflict window and the vote after a stale position.
  * {@link RecordOrderModel} has the rules that need transactions with different items.
  */
 record RecordSteps(ModelState model) {
     // Coordinator.
 
-    /** Without a peer, a further Record may echo another position. */
+    /** A further Record may echo another position. */
     void addSendActions(List<Action> actions, int term, int attemptId) {
         if (model.wasSent(new Release(term, attemptId)) && model.isEnabled(Rule.RECORD_NOT_AFTER_RELEASE)) return;
         if (model.getLeader(COORDINATOR, term).committed().findAttempt(attemptId) == null
@@ -58,21 +56,22 @@ record RecordSteps(ModelState model) {
                         && (sent instanceof FinalPrepare || sent instanceof RecordOperation)
                         && sent.attemptId() == attemptId)
                 == 0;
+        boolean hasPeers = model.hasSentPeerRecord(attemptId);
         for (Message message : model.network) {
-            if (!(message instanceof Deferral first) || !requestsRecord(first, attemptId)) continue;
-            for (Vote vote :
-                    model.listVotes(3 - first.shard(), attemptId, model.isEnabled(Rule.RECORD_AFTER_DURABLE_VOTES))) {
-                if (vote.reason() == Reason.YES)
-                    actions.add(new SendRecord(new RecordOperation(term, attemptId, first, null, 0, vote.timestamp())));
+            if (!(message instanceof Deferral request) || !requestsRecord(request, attemptId)) continue;
+            for (Vote vote : model.listVotes(3 - request.shard(), attemptId, model.isEnabled(Rule.RECORD_AFTER_DURABLE_VOTES))) {
+                if (vote.reason() == Reason.YES && !(hasPeers && model.isEnabled(Rule.PEER_RECORD_KEEPS_PEERS)))
+                    actions.add(new SendRecord(new RecordOperation(term, attemptId, request, 0, vote.timestamp())));
             }
-            for (Message other : model.network) {
-                if (isFirst
-                        && other instanceof Deferral peer
-                        && requestsRecord(peer, attemptId)
-                        && peer.shard() != first.shard())
-                    actions.add(new SendRecord(new RecordOperation(term, attemptId, first, peer, 0, 0)));
-            }
+            int peerRequestCount = model.countMessages(other -> other instanceof Deferral peer && requestsRecord(peer, attemptId) && peer.shard() != request.shard());
+            if (hasPeers || (isFirst && peerRequestCount > 0))
+                actions.add(new SendRecord(new RecordOperation(term, attemptId, request, readOrderKey(attemptId), 0)));
         }
+    }
+
+    /** The keys of two attempts are in any order, or equal. */
+    private int readOrderKey(int attemptId) {
+        return model.readClock(COORDINATOR, attemptId);
     }
 
     private boolean requestsRecord(Deferral deferral, int attemptId) {
@@ -89,21 +88,18 @@ record RecordSteps(ModelState model) {
         if (tail.findVote(attemptId) != null || voteId == 0) return;
         int lastKey =
                 tail.records().stream().mapToInt(LoggedRecord::orderKey).max().orElse(0);
-        boolean isForwarded = operation.orderKey() != 0;
-        int orderKey = isForwarded ? operation.orderKey() : Math.max(lastKey + 1, model.readClock(shard, term));
-        if (!model.isFirstVote(term, operation.deferral(), Rule.RECORD_SAME_TERM, Rule.RECORD_NO_LATER_DROP)) {
-            model.appendVote(shard, term, attemptId, Reason.STALE_POSITION, false, 0);
-            return;
-        }
+        if (!model.isFirstVote(term, operation.deferral(), Rule.RECORD_SAME_TERM, Rule.RECORD_NO_LATER_DROP)) return;
+        boolean hasPeer = operation.orderKey() != 0;
+        int orderKey = hasPeer ? operation.orderKey() : lastKey;
         if ((tail.markOwner() != 0 && model.isEnabled(Rule.RECORD_OBEYS_MARK))
-                || (orderKey <= lastKey && model.isEnabled(Rule.PEER_ORDER_KEY))) {
+                || (hasPeer && orderKey <= lastKey && model.isEnabled(Rule.PEER_ORDER_KEY))) {
             model.appendVote(shard, term, attemptId, Reason.CONFLICT, false, 0);
             return;
         }
         int timestamp = Math.max(
                 model.isEnabled(Rule.TIMESTAMP_IN_RECORD) ? operation.timestamp() : 0,
                 model.computeNextTimestamp(shard, term));
-        var logged = new LoggedRecord(attemptId, voteId, orderKey, operation.peer() != null, timestamp);
+        var logged = new LoggedRecord(attemptId, voteId, orderKey, hasPeer, timestamp);
         model.setDropTracker(shard, term, model.getDropTracker(shard, term).addVote(attemptId));
         model.appendEntry(
                 shard,
@@ -111,15 +107,6 @@ record RecordSteps(ModelState model) {
                 tail.setRecords(appendElement(tail.records(), logged))
                         .setTimestamps(tail.timestamps().advanceTo(timestamp)));
         model.sendMessage(new AppendedRecord(shard, term, attemptId, voteId));
-        if (logged.hasPeer() && !isForwarded) {
-            model.sendMessage(new RecordOperation(
-                    operation.term(),
-                    attemptId,
-                    /* deferral= */ operation.peer(),
-                    /* peer= */ operation.deferral(),
-                    orderKey,
-                    0));
-        }
     }
 
     void addParticipantActions(List<Action> actions, int shard, int term) {
@@ -151,11 +138,6 @@ record RecordSteps(ModelState model) {
 
     private boolean canPrepare(int shard, int term, LoggedRecord logged) {
         Leader leader = model.getLeader(shard, term);
-        // An OrphanRelease also follows the End of a commit, whose install only a deposed leader can lack.
-        for (LoggedRecord earlier : leader.committed().records()) {
-            if (model.wasSent(new OrphanedRecord(shard, term, earlier.attemptId()))
-                    && model.isEnabled(Rule.PEER_ORPHAN_RELEASE_COMMITS_FIRST)) return false;
-        }
         return (leader.getTail().records().getFirst().equals(logged) || !model.isEnabled(Rule.RECORD_PREPARED_IN_ORDER))
                 && (leader.committed().findRecord(logged.attemptId()) != null
                         || !model.isEnabled(Rule.RECORD_PREPARED_AFTER_COMMIT));
@@ -184,7 +166,7 @@ record RecordSteps(ModelState model) {
             installVote(shard, term, vote, vote);
     }
 
-    /** Later records go first, so that each prefix of the log is valid. */
+    /** Replaces the record by an ordinary no vote. Later records go first, so that each prefix of the log is valid. */
     void rejectRecord(int shard, int term, int attemptId) {
         ShardState tail = model.getLeader(shard, term).getTail();
         LoggedRecord last = tail.records().getLast();
@@ -193,17 +175,11 @@ record RecordSteps(ModelState model) {
             rejectRecord(shard, term, attemptId);
             return;
         }
-        var vote =
-                new Vote(attemptId, tail.findRecord(attemptId).voteId(), Reason.CONFLICT, 0, Resolution.UNRESOLVED, 0);
-        model.appendEntry(
-                shard,
-                term,
-                resolveRecord(shard, tail, vote, Result.ABANDONED),
-                new DurableVote(shard, vote),
-                new PeerVote(shard, vote));
-        model.sendMessage(new TentativeVote(shard, vote));
-        if (!model.isEnabled(Rule.PEER_REJECT_REPORTED_AFTER_COMMIT)) model.sendMessage(new DurableVote(shard, vote));
-        if (!model.isEnabled(Rule.PEER_RELEASE_NEEDS_DURABLE_NO)) model.sendMessage(new PeerVote(shard, vote));
+        model.appendEntry(shard, term, removeRecord(tail, attemptId));
+        model.appendVote(shard, term, attemptId, Reason.CONFLICT, false, 0);
+        Vote vote = model.getLeader(shard, term).getTail().findVote(attemptId);
+        if (!model.isEnabled(Rule.PEER_REJECT_REPORTED_AFTER_COMMIT) && vote != null) model.sendMessage(new DurableVote(shard, vote));
+        if (!model.isEnabled(Rule.PEER_RELEASE_NEEDS_DURABLE_NO) && vote != null) model.sendMessage(new PeerVote(shard, vote));
     }
 
     void handlePeerVote(int shard, int term, Vote peerVote) {
@@ -258,10 +234,9 @@ record RecordSteps(ModelState model) {
             }
             case Finalize _ -> dropRecord(shard, term, attemptId);
             case OrphanRelease orphan -> {
-                if (orphan.shard() == shard && orphan.voteId() == logged.voteId()) {
-                    model.sendMessage(new OrphanedRecord(shard, term, attemptId));
-                    dropRecord(shard, term, attemptId);
-                }
+                // It also follows the End of a commit, whose install only a deposed leader can lack.
+                boolean isConfirmed = term == model.getCurrentTerm(shard) || !model.isEnabled(Rule.PEER_ORPHAN_RELEASE_CONFIRMS_TERM);
+                if (orphan.shard() == shard && orphan.voteId() == logged.voteId() && isConfirmed) dropRecord(shard, term, attemptId);
             }
         }
         return true;
@@ -317,7 +292,7 @@ record RecordSteps(ModelState model) {
         }
     }
 
-    /** Takes the steps that the current leader cannot omit. Only an inherited record waits for an earlier one. */
+    /** Takes the steps that the current leader cannot omit. A record waits only for an inherited one. */
     void runRequiredSteps(int shard) {
         int term = model.getCurrentTerm(shard);
         for (LoggedRecord committed : model.getCommittedState(shard).records()) {
@@ -327,7 +302,7 @@ record RecordSteps(ModelState model) {
             if (model.isOrphan(model.getCurrentTerm(COORDINATOR), attemptId)) dropRecord(shard, term, attemptId);
             else if (findPreparedVote(shard, term, logged) == null) {
                 if (canPrepare(shard, term, logged)) prepareRecord(shard, term, attemptId);
-                else if (!isInherited(term, logged)) rejectRecord(shard, term, attemptId);
+                else if (!isInherited(term, model.getLeader(shard, term).getTail().records().getFirst())) rejectRecord(shard, term, attemptId);
             }
         }
     }

@@ -115,7 +115,8 @@ public class TransactionModel {
         PEER_RELEASE_NEEDS_DURABLE_NO,
         PEER_RELEASE_AFTER_EVALUATION,
         PEER_IGNORES_LATE_VOTE,
-        PEER_ORPHAN_RELEASE_COMMITS_FIRST,
+        PEER_ORPHAN_RELEASE_CONFIRMS_TERM,
+        PEER_RECORD_KEEPS_PEERS,
         // Rules that were added with the last agent.
         FINAL_AFTER_BEGIN_COMMITS,
         FINAL_AFTER_DURABLE_VOTES,
@@ -209,9 +210,7 @@ public class TransactionModel {
         NO_VOTE,
         YES,
         CONFLICT,
-        CONDITION_FAILED,
-        /** A no that abandons the attempt. */
-        STALE_POSITION
+        CONDITION_FAILED
     }
 
     enum Resolution {
@@ -227,7 +226,6 @@ public class TransactionModel {
         static final Result REVOKED = new Result(Outcome.REVOKED, Reason.NO_VOTE, Reason.NO_VOTE, 0, 0, 0);
 
         static Result combineVotes(Vote first, Vote second) {
-            if (first.reason == Reason.STALE_POSITION || second.reason == Reason.STALE_POSITION) return ABANDONED;
             boolean isUnanimous = first.reason == Reason.YES && second.reason == Reason.YES;
             return new Result(
                     isUnanimous ? Outcome.COMMITTED : Outcome.CANCELLED,
@@ -295,9 +293,8 @@ public class TransactionModel {
 
     record Commit(int term, int attemptId, Result result) implements Request {}
 
-    /** {@code orderKey} is 0 unless the first participant has forwarded it. {@code peer} is null without a peer. */
-    record RecordOperation(int term, int attemptId, Deferral deferral, Deferral peer, int orderKey, int timestamp)
-            implements Request {}
+    /** {@code orderKey} is 0 without a peer. */
+    record RecordOperation(int term, int attemptId, Deferral deferral, int orderKey, int timestamp) implements Request {}
 
     record Release(int term, int attemptId) implements Request {}
 
@@ -318,8 +315,6 @@ public class TransactionModel {
     record AppendedRecord(int shard, int term, int attemptId, int voteId) implements Message {}
     /** The leader of {@code term} has evaluated a record, and keeps {@code vote} in its memory. */
     record PreparedRecord(int shard, int term, Vote vote) implements Message {}
-    /** The leader of {@code term} has dropped a record after an OrphanRelease. */
-    record OrphanedRecord(int shard, int term, int attemptId) implements Message {}
 
     record QueryReply(int shard, int term, int attemptId, Vote vote) implements Message {}
 
@@ -357,16 +352,10 @@ public class TransactionModel {
             case PlainWriteReply() -> hashFields(14, 0, 0, 0, 0);
             case ReadReply(int shard, long value) -> hashFields(15, shard, value, 0, 0);
             case RecordOperation operation ->
-                hashFields(
-                        16,
-                        operation.term,
-                        hashMessage(operation.deferral),
-                        operation.peer == null ? 0 : hashMessage(operation.peer),
-                        mixHash(operation.orderKey, operation.timestamp));
+                hashFields(16, operation.term, hashMessage(operation.deferral), operation.orderKey, operation.timestamp);
             case PeerVote(int shard, Vote vote) -> hashFields(19, shard, vote.computeHash(), 0, 0);
             case AppendedRecord(int shard, int term, int attemptId, int voteId) ->
                 hashFields(20, shard, term, attemptId, voteId);
-            case OrphanedRecord(int shard, int term, int attemptId) -> hashFields(22, shard, term, attemptId, 0);
             case PreparedRecord(int shard, int term, Vote vote) -> hashFields(21, shard, term, vote.computeHash(), 0);
             case Deferral(int shard, int attemptId, int term, int index) ->
                 hashFields(17, shard, attemptId, term, index);
@@ -969,7 +958,7 @@ public class TransactionModel {
             boolean isCommitExcluded =
                     wasSent(new Release(term, attemptId)) && isEnabled(Rule.NO_COMMITTED_NOTICE_AFTER_RELEASE);
             for (Result result : listResults(attemptId, false)) {
-                if (result.outcome == Outcome.CANCELLED || (result.outcome == Outcome.COMMITTED && !isCommitExcluded))
+                if (result.outcome != Outcome.COMMITTED || !isCommitExcluded)
                     actions.add(new SendNotice(attemptId, result));
             }
         }
@@ -992,8 +981,8 @@ public class TransactionModel {
                 if (outcome == Outcome.REVOKED && !isQuiescing) actions.add(new ReplayRevocation(term, attemptId));
                 if (outcome == Outcome.UNDECIDED) addDecisionActions(actions, term, attemptId);
                 if (outcome == Outcome.UNDECIDED && !isQuiescing) addTimeoutActions(actions, term, attemptId);
-                if (outcome == Outcome.UNDECIDED && getBeginTerm(attemptId) == term && !hasSentPeerRecord(attemptId)) {
-                    if (bounds.maxDeferrals > 0) addFinalPrepareActions(actions, term, attemptId);
+                if (outcome == Outcome.UNDECIDED && getBeginTerm(attemptId) == term) {
+                    if (bounds.maxDeferrals > 0 && !hasSentPeerRecord(attemptId)) addFinalPrepareActions(actions, term, attemptId);
                     getRecordSteps().addSendActions(actions, term, attemptId);
                 }
                 if (!isQuiescing
@@ -1031,7 +1020,7 @@ public class TransactionModel {
 
         boolean hasSentPeerRecord(int attemptId) {
             return countMessages(message ->
-                            message instanceof RecordOperation sent && sent.attemptId == attemptId && sent.peer != null)
+                            message instanceof RecordOperation sent && sent.attemptId == attemptId && sent.orderKey != 0)
                     > 0;
         }
 
@@ -1535,9 +1524,7 @@ public class TransactionModel {
             }
             for (Vote vote : after.votes) {
                 boolean isNew = before.findVote(vote.attemptId) == null;
-                boolean isRejectedRecord = before.findRecord(vote.attemptId) != null && vote.reason == Reason.CONFLICT;
-                if ((isNew && !isRejectedRecord && vote.baseValue != before.value)
-                        || (vote.isPending() && vote.baseValue != after.value)) {
+                if ((isNew && vote.reason != Reason.CONFLICT && vote.baseValue != before.value) || (vote.isPending() && vote.baseValue != after.value)) {
                     throw new InvariantViolation(
                             "condition on a value that is not the committed one: shard=%d, %s, value=%d",
                             shard, vote, after.value);
