@@ -120,7 +120,8 @@ final class RecordOrderModel {
                 reportVote(
                         transaction,
                         listItems(transaction).stream().map(this::getValue).toList());
-            } else if (listPredecessors(transaction).stream().anyMatch(other -> preparedRecords.contains(other) && !isInherited(other))) {
+            } else if (listPredecessors(transaction).stream()
+                    .anyMatch(other -> preparedRecords.contains(other) && !isInherited(other))) {
                 rejectRecord(transaction);
             }
         }
@@ -136,7 +137,9 @@ final class RecordOrderModel {
             }
             // Each item's last record has its highest key.
             int lastKey = listItems(transaction).stream()
-                    .flatMap(item -> listUnresolvedRecords().reversed().stream().filter(other -> other.items.contains(item)).limit(1))
+                    .flatMap(item -> listUnresolvedRecords().reversed().stream()
+                            .filter(other -> other.items.contains(item))
+                            .limit(1))
                     .mapToInt(other -> other.orderKey)
                     .reduce(0, Math::max);
             boolean hasPeers = transaction.participants.size() > 1;

@@ -59,11 +59,14 @@ record RecordSteps(ModelState model) {
         boolean hasPeers = model.hasSentPeerRecord(attemptId);
         for (Message message : model.network) {
             if (!(message instanceof Deferral request) || !requestsRecord(request, attemptId)) continue;
-            for (Vote vote : model.listVotes(3 - request.shard(), attemptId, model.isEnabled(Rule.RECORD_AFTER_DURABLE_VOTES))) {
+            for (Vote vote :
+                    model.listVotes(3 - request.shard(), attemptId, model.isEnabled(Rule.RECORD_AFTER_DURABLE_VOTES))) {
                 if (vote.reason() == Reason.YES && !(hasPeers && model.isEnabled(Rule.PEER_RECORD_KEEPS_PEERS)))
                     actions.add(new SendRecord(new RecordOperation(term, attemptId, request, 0, vote.timestamp())));
             }
-            int peerRequestCount = model.countMessages(other -> other instanceof Deferral peer && requestsRecord(peer, attemptId) && peer.shard() != request.shard());
+            int peerRequestCount = model.countMessages(other -> other instanceof Deferral peer
+                    && requestsRecord(peer, attemptId)
+                    && peer.shard() != request.shard());
             if (hasPeers || (isFirst && peerRequestCount > 0))
                 actions.add(new SendRecord(new RecordOperation(term, attemptId, request, readOrderKey(attemptId), 0)));
         }
@@ -178,8 +181,10 @@ record RecordSteps(ModelState model) {
         model.appendEntry(shard, term, removeRecord(tail, attemptId));
         model.appendVote(shard, term, attemptId, Reason.CONFLICT, false, 0);
         Vote vote = model.getLeader(shard, term).getTail().findVote(attemptId);
-        if (!model.isEnabled(Rule.PEER_REJECT_REPORTED_AFTER_COMMIT) && vote != null) model.sendMessage(new DurableVote(shard, vote));
-        if (!model.isEnabled(Rule.PEER_RELEASE_NEEDS_DURABLE_NO) && vote != null) model.sendMessage(new PeerVote(shard, vote));
+        if (!model.isEnabled(Rule.PEER_REJECT_REPORTED_AFTER_COMMIT) && vote != null)
+            model.sendMessage(new DurableVote(shard, vote));
+        if (!model.isEnabled(Rule.PEER_RELEASE_NEEDS_DURABLE_NO) && vote != null)
+            model.sendMessage(new PeerVote(shard, vote));
     }
 
     void handlePeerVote(int shard, int term, Vote peerVote) {
@@ -235,8 +240,10 @@ record RecordSteps(ModelState model) {
             case Finalize _ -> dropRecord(shard, term, attemptId);
             case OrphanRelease orphan -> {
                 // It also follows the End of a commit, whose install only a deposed leader can lack.
-                boolean isConfirmed = term == model.getCurrentTerm(shard) || !model.isEnabled(Rule.PEER_ORPHAN_RELEASE_CONFIRMS_TERM);
-                if (orphan.shard() == shard && orphan.voteId() == logged.voteId() && isConfirmed) dropRecord(shard, term, attemptId);
+                boolean isConfirmed =
+                        term == model.getCurrentTerm(shard) || !model.isEnabled(Rule.PEER_ORPHAN_RELEASE_CONFIRMS_TERM);
+                if (orphan.shard() == shard && orphan.voteId() == logged.voteId() && isConfirmed)
+                    dropRecord(shard, term, attemptId);
             }
         }
         return true;
@@ -302,7 +309,9 @@ record RecordSteps(ModelState model) {
             if (model.isOrphan(model.getCurrentTerm(COORDINATOR), attemptId)) dropRecord(shard, term, attemptId);
             else if (findPreparedVote(shard, term, logged) == null) {
                 if (canPrepare(shard, term, logged)) prepareRecord(shard, term, attemptId);
-                else if (!isInherited(term, model.getLeader(shard, term).getTail().records().getFirst())) rejectRecord(shard, term, attemptId);
+                else if (!isInherited(
+                        term, model.getLeader(shard, term).getTail().records().getFirst()))
+                    rejectRecord(shard, term, attemptId);
             }
         }
     }

@@ -294,7 +294,8 @@ public class TransactionModel {
     record Commit(int term, int attemptId, Result result) implements Request {}
 
     /** {@code orderKey} is 0 without a peer. */
-    record RecordOperation(int term, int attemptId, Deferral deferral, int orderKey, int timestamp) implements Request {}
+    record RecordOperation(int term, int attemptId, Deferral deferral, int orderKey, int timestamp)
+            implements Request {}
 
     record Release(int term, int attemptId) implements Request {}
 
@@ -352,7 +353,8 @@ public class TransactionModel {
             case PlainWriteReply() -> hashFields(14, 0, 0, 0, 0);
             case ReadReply(int shard, long value) -> hashFields(15, shard, value, 0, 0);
             case RecordOperation operation ->
-                hashFields(16, operation.term, hashMessage(operation.deferral), operation.orderKey, operation.timestamp);
+                hashFields(
+                        16, operation.term, hashMessage(operation.deferral), operation.orderKey, operation.timestamp);
             case PeerVote(int shard, Vote vote) -> hashFields(19, shard, vote.computeHash(), 0, 0);
             case AppendedRecord(int shard, int term, int attemptId, int voteId) ->
                 hashFields(20, shard, term, attemptId, voteId);
@@ -982,7 +984,8 @@ public class TransactionModel {
                 if (outcome == Outcome.UNDECIDED) addDecisionActions(actions, term, attemptId);
                 if (outcome == Outcome.UNDECIDED && !isQuiescing) addTimeoutActions(actions, term, attemptId);
                 if (outcome == Outcome.UNDECIDED && getBeginTerm(attemptId) == term) {
-                    if (bounds.maxDeferrals > 0 && !hasSentPeerRecord(attemptId)) addFinalPrepareActions(actions, term, attemptId);
+                    if (bounds.maxDeferrals > 0 && !hasSentPeerRecord(attemptId))
+                        addFinalPrepareActions(actions, term, attemptId);
                     getRecordSteps().addSendActions(actions, term, attemptId);
                 }
                 if (!isQuiescing
@@ -1019,8 +1022,9 @@ public class TransactionModel {
         }
 
         boolean hasSentPeerRecord(int attemptId) {
-            return countMessages(message ->
-                            message instanceof RecordOperation sent && sent.attemptId == attemptId && sent.orderKey != 0)
+            return countMessages(message -> message instanceof RecordOperation sent
+                            && sent.attemptId == attemptId
+                            && sent.orderKey != 0)
                     > 0;
         }
 
@@ -1524,7 +1528,8 @@ public class TransactionModel {
             }
             for (Vote vote : after.votes) {
                 boolean isNew = before.findVote(vote.attemptId) == null;
-                if ((isNew && vote.reason != Reason.CONFLICT && vote.baseValue != before.value) || (vote.isPending() && vote.baseValue != after.value)) {
+                if ((isNew && vote.reason != Reason.CONFLICT && vote.baseValue != before.value)
+                        || (vote.isPending() && vote.baseValue != after.value)) {
                     throw new InvariantViolation(
                             "condition on a value that is not the committed one: shard=%d, %s, value=%d",
                             shard, vote, after.value);

@@ -85,6 +85,7 @@ public final class RecordScheduler {
         OperationRecord record = pending.record;
         if (reads != null && !pending.isDisclosed() && reads.wouldFailRead(record.attempt(), record.operations())) {
             reads.postponeFinalVote(record.attempt(), record.operations(), () -> makeDue(pending));
+            pending.leader.observer.onRecordPostponed(pending.index);
             context.reachFaultPoint("participant.afterRecordPostponed");
         } else {
             makeDue(pending);
@@ -147,11 +148,11 @@ public final class RecordScheduler {
             }
             resolveByPeerVotes(pending, successors);
         }
-        if (writeSet != null) {
-            context.reachFaultPoint(
-                    pending.phase == Phase.RESOLVED
-                            ? "participant.afterRecordEvaluated"
-                            : "participant.afterRecordMarked");
+        if (writeSet != null && pending.phase == Phase.RESOLVED) {
+            context.reachFaultPoint("participant.afterRecordEvaluated");
+        } else if (writeSet != null) {
+            pending.leader.observer.onRecordMarked(pending.index);
+            context.reachFaultPoint("participant.afterRecordMarked");
         }
         pending.runListeners();
         return successors;

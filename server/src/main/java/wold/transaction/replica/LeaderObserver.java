@@ -17,6 +17,12 @@ public interface LeaderObserver {
     /** Replaces {@link #onCommand} for a yes vote, which is appended without a command object. */
     default void onYesVote(long index, Position attempt) {}
 
+    /** The record at {@code index} has a yes vote, whose marks wait for its peers. */
+    default void onRecordMarked(long index) {}
+
+    /** The committed record at {@code index} waits for a reader. */
+    default void onRecordPostponed(long index) {}
+
     /** The Prepare of {@code attempt} waits for a reader or a disk read, or has met a holder whose client may have its outcome already. */
     default void onPrepareDelayed(Position attempt) {}
 }

@@ -40,6 +40,11 @@ final class LeaderChecker implements LeaderObserver {
     private final Map<Long, Position> attemptByResultIndex = new HashMap<>();
     private final Set<Position> droppedRecords = new HashSet<>();
     private final Set<Position> rejectedAttempts = new HashSet<>();
+    private final Map<Long, Long> markNanosByRecordIndex = new HashMap<>();
+
+    /** The records of whose commit the leader has been told, and that no reader has postponed. */
+    private final Set<Long> dueRecordIndexes = new HashSet<>();
+
     private final WriteEvaluator evaluator = new WriteEvaluator();
 
     LeaderChecker(ConflictRules rules, ShardLeader leader, Supplier<Collection<TableDefinition>> tables) {
@@ -81,6 +86,18 @@ final class LeaderChecker implements LeaderObserver {
     @Override
     public void onPrepareDelayed(Position attempt) {
         arrivals.exemptAttempt(attempt);
+    }
+
+    @Override
+    public void onRecordMarked(long index) {
+        if (!tail.isInheritedRecord(index)) {
+            markNanosByRecordIndex.put(index, rules.scheduler.getNanos());
+        }
+    }
+
+    @Override
+    public void onRecordPostponed(long index) {
+        dueRecordIndexes.remove(index);
     }
 
     @Override
@@ -140,6 +157,7 @@ final class LeaderChecker implements LeaderObserver {
             arrivals.checkAnswer(record.attempt(), List.of());
         }
         tail.addRecord(index, record);
+        leader.awaitCommit(() -> dueRecordIndexes.add(index));
         boolean hasPredecessor = record.operations().stream()
                 .anyMatch(
                         operation -> tail.getItem(operation.key()).recordIndexes.size() > 1);
@@ -158,6 +176,10 @@ final class LeaderChecker implements LeaderObserver {
     private void checkRecordResult(long resultIndex, Command.ResolveRecord resolve) {
         var position = new Position(leader.shard, resolve.recordTerm(), resolve.recordIndex());
         OperationRecord record = tail.removeRecord(resolve.recordIndex());
+        // A queued Release ends a mark in the step that sets it.
+        if (markNanosByRecordIndex.getOrDefault(resolve.recordIndex(), Long.MAX_VALUE) < rules.scheduler.getNanos()) {
+            checkNoRecordWaits(position, record);
+        }
         // Such an entry can be lost, and the record then be evaluated. For an inherited record, the check of equal
         // results applies.
         if (resolve.result() instanceof Command.Write write
@@ -205,6 +227,20 @@ final class LeaderChecker implements LeaderObserver {
             attemptByResultIndex.put(resultIndex, record.attempt());
         }
         tail.installChanges(changes);
+    }
+
+    /** The marks of {@code record} end. Each later record of its items that was due by now must have been rejected. */
+    private void checkNoRecordWaits(Position position, OperationRecord record) {
+        for (Operation operation : record.operations()) {
+            for (long index : tail.getItem(operation.key()).recordIndexes) {
+                rules.checkRule(
+                        Rule.NO_WAIT,
+                        !dueRecordIndexes.contains(index),
+                        "the record at index=%d has waited for the mark of record=%s",
+                        index,
+                        position);
+            }
+        }
     }
 
     private static String describeReason(Reason reason) {

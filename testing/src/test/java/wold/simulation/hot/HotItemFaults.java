@@ -67,6 +67,7 @@ final class HotItemFaults {
         faults = List.of(
                 new Fault("participant.afterRecordEvaluated", this::loseReportedResults),
                 new Fault("participant.afterRecordAppended", this::deposeLeader),
+                new Fault("participant.afterRecordMarked", this::loseReportedResults),
                 new Fault("participant.afterRecordAppended", machine -> machine.killProcess(DOWNTIME_NANOS)),
                 new Fault("participant.afterRecordAppended", this::killOtherLeaders),
                 new Fault("participant.afterRecordEvaluated", this::cutPowerOfSite));
@@ -132,7 +133,7 @@ final class HotItemFaults {
         var shuffledKeys = new ArrayList<>(coldKeys);
         Collections.shuffle(shuffledKeys, scheduler.random);
         return Stream.concat(
-                        scheduler.drawChance(0.1) ? hotKeys.stream() : Stream.of(scheduler.drawElement(hotKeys)),
+                        scheduler.drawChance(0.3) ? hotKeys.stream() : Stream.of(scheduler.drawElement(hotKeys)),
                         shuffledKeys.stream().limit(coldCount))
                 .toList();
     }

@@ -50,12 +50,14 @@ record RecordedEvaluation(String name, byte[] items, byte[] record, String resul
             }
         };
         SimulatedMachine firstLeader = scenario.getLeader(SHARD);
-        Runnable observeLeaders = () -> scenario.cluster.listLoops().forEach(loop -> loop.getNodeLoop().getTransactions().setLeaderObservers(leader -> {
-            if (leader.shard == SHARD) {
-                leaders.add(leader);
-            }
-            return observer;
-        }));
+        Runnable observeLeaders = () -> scenario.cluster
+                .listLoops()
+                .forEach(loop -> loop.getNodeLoop().getTransactions().setLeaderObservers(leader -> {
+                    if (leader.shard == SHARD) {
+                        leaders.add(leader);
+                    }
+                    return observer;
+                }));
         observeLeaders.run();
         Scenario.killMachine(firstLeader);
         scenario.waitUntil("a second leader serves", () -> !leaders.isEmpty());
@@ -70,7 +72,8 @@ record RecordedEvaluation(String name, byte[] items, byte[] record, String resul
             }
         }
         for (RecordedEvaluation evaluation : evaluations) {
-            leader.appendCommand(new Command.RecordOperations(OperationRecord.readFrom(new ByteReader(evaluation.record))), true);
+            leader.appendCommand(
+                    new Command.RecordOperations(OperationRecord.readFrom(new ByteReader(evaluation.record))), true);
         }
         long lastIndex = leader.getTailPosition().index();
         scenario.waitUntil("the records have committed", () -> leader.isCommitted(lastIndex));
@@ -84,31 +87,42 @@ record RecordedEvaluation(String name, byte[] items, byte[] record, String resul
         return "recordCount=" + resolve.recordCount() + " "
                 + switch (resolve.result()) {
                     case Command.Vote vote ->
-                        "reasons=%s units=%s %s".formatted(
-                                vote.reasons().stream().map(reason -> reason.code() + ":" + formatBytes(reason.detail())).toList(),
-                                vote.writeUnits(),
-                                describeChanges(vote.timestamp(), vote.changes()));
+                        "reasons=%s units=%s %s"
+                                .formatted(
+                                        vote.reasons().stream()
+                                                .map(reason -> reason.code() + ":" + formatBytes(reason.detail()))
+                                                .toList(),
+                                        vote.writeUnits(),
+                                        describeChanges(vote.timestamp(), vote.changes()));
                     case Command.Write write -> describeChanges(write.timestamp(), write.changes());
                     case Command.RecordOutcome entry ->
-                        "outcome=" + formatBytes(entry.outcome()) + " " + describeChanges(entry.timestamp(), entry.changes());
+                        "outcome=" + formatBytes(entry.outcome()) + " "
+                                + describeChanges(entry.timestamp(), entry.changes());
                     default -> throw new AssertionError("a record has result=" + resolve.result());
                 };
     }
 
     private static String describeChanges(long timestamp, byte[] changes) {
         return ItemChange.decodeAll(new ByteReader(changes)).stream()
-                .map(change -> "%s=%s/%d/%s".formatted(
-                        formatBytes(change.key()),
-                        change.isWrite() ? formatBytes(change.value()) : "checked",
-                        change.writeUnits(),
-                        formatCapture(change.capture())))
+                .map(change -> "%s=%s/%d/%s"
+                        .formatted(
+                                formatBytes(change.key()),
+                                change.isWrite() ? formatBytes(change.value()) : "checked",
+                                change.writeUnits(),
+                                formatCapture(change.capture())))
                 .collect(Collectors.joining(",", "timestamp=" + timestamp + " changes=[", "]"));
     }
 
     private static String formatCapture(@Nullable Capture capture) {
         return capture == null
                 ? "null"
-                : "%d:%b:%b:%b:%s".formatted(capture.streamId(), capture.isInsert(), capture.isExpiry(), capture.hasNewImage(), formatBytes(capture.oldImage()));
+                : "%d:%b:%b:%b:%s"
+                        .formatted(
+                                capture.streamId(),
+                                capture.isInsert(),
+                                capture.isExpiry(),
+                                capture.hasNewImage(),
+                                formatBytes(capture.oldImage()));
     }
 
     private static String formatBytes(byte @Nullable [] bytes) {

@@ -18,7 +18,10 @@ class RecordedEvaluationTest {
     void computesTheRecordedResultOfEachInheritedRecord() throws IOException {
         List<RecordedEvaluation> evaluations;
         try (InputStream input = getClass().getResourceAsStream("/evaluations.tsv")) {
-            evaluations = new String(input.readAllBytes(), UTF_8).lines().map(RecordedEvaluation::parseLine).toList();
+            evaluations = new String(input.readAllBytes(), UTF_8)
+                    .lines()
+                    .map(RecordedEvaluation::parseLine)
+                    .toList();
         }
 
         List<String> results = RecordedEvaluation.evaluateAfterFailover(evaluations);
@@ -26,7 +29,9 @@ class RecordedEvaluationTest {
         assertSoftly(softly -> {
             softly.assertThat(evaluations).isNotEmpty();
             for (int index = 0; index < evaluations.size(); index++) {
-                softly.assertThat(results.get(index)).as(evaluations.get(index).name()).isEqualTo(evaluations.get(index).result());
+                softly.assertThat(results.get(index))
+                        .as(evaluations.get(index).name())
+                        .isEqualTo(evaluations.get(index).result());
             }
         });
     }
