@@ -249,6 +249,8 @@ final class LeaderChecker implements LeaderObserver {
 
     /** {@code changes} were evaluated without a record. Only checks of a pipelined item share their marks. */
     private void checkUnclaimed(List<ItemChange> changes) {
+        // The node can have learned of a mode while the Prepare waited.
+        rules.recordModes(tables.get());
         for (ItemChange change : changes) {
             TailModel.Item item = tail.getItem(change.key());
             boolean isExclusive = rules.isExclusiveItem(change.key());

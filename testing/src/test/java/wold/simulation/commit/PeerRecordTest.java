@@ -9,6 +9,7 @@ import static wold.simulation.Scenario.VOTE_REPORT;
 import static wold.simulation.Scheduler.MILLISECOND;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,41 @@ class PeerRecordTest {
         assertReasons(transaction, Reason.Code.NONE, Reason.Code.CONFLICT);
         scenario.commitWrite(SITE_A, successor);
         scenario.assertApplied(firstKey, successor);
+    }
+
+    @Test
+    void readsAReportedCommitWhoseRecordWaitsForItsPredecessor() {
+        Write successor = scenario.createTransaction(firstKey);
+        scenario.cluster.faultPoints.armFault(
+                (_, name, _) -> name.equals("participant.afterRecordMarked"),
+                _ -> scenario.dropReplication(firstLeader, firstShard));
+        startWrites(transaction, successor);
+        scenario.commitWrite(SITE_A, successor);
+        Runnable passMessages = scenario.dropMessages(PEER_VOTE, RESOLVE);
+        Scenario.killMachine(firstLeader);
+        scenario.waitUntil("the new leader marks the item", () -> scenario.getMarkCount() == 1);
+        scenario.scheduler.scheduleTask(300 * MILLISECOND, passMessages);
+
+        scenario.assertApplied(firstKey, transaction, successor);
+    }
+
+    /** The simulator compares the results that the two leaders append for the record. */
+    @Test
+    void releasesNoCommittedRecordAtADeposedLeader() {
+        var releaseCount = new AtomicInteger();
+        scenario.cluster.network.addFilter((_, receiver, type, _) -> {
+            releaseCount.addAndGet(receiver.equals(firstLeader) && type == Scenario.ORPHAN_RELEASE ? 1 : 0);
+            return receiver.equals(firstLeader) && (type == PEER_VOTE || type == RESOLVE)
+                    ? MessageFilter.DROP
+                    : MessageFilter.PASS;
+        });
+        scenario.commitWrite(SITE_A, transaction);
+
+        scenario.electSuccessor(firstShard, scenario.getLeader(Scenario.COORDINATOR_SHARD));
+
+        scenario.waitUntil("the deposed leader gets an OrphanRelease", () -> releaseCount.get() > 0);
+        scenario.scheduler.runFor(100 * MILLISECOND);
+        scenario.assertApplied(firstKey, transaction);
     }
 
     private int findShardApartFrom(int oneShard, int otherShard) {

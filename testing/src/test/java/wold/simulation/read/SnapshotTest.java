@@ -103,7 +103,7 @@ class SnapshotTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void excludesATransactionThatARecordInstalls(boolean beginsBeforeCut) {
-        makeUncutKeyHot();
+        makeKeyHot(uncutKey);
         scheduleCut(beginsBeforeCut);
         scenario.sendUntilFault(
                 SITE_A, second, "participant.afterRecordEvaluated", _ -> scenario.dropMessages(RESOLVE));
@@ -121,6 +121,28 @@ class SnapshotTest {
         scenario.assertApplied(hotKey, transaction);
         assertSnapshotHolds(first);
         assertThat(((SnapshotResult.Page) readPartition(hotKey)).items()).isEmpty();
+    }
+
+    /** Both attempts begin before any cut, and are recorded before that of one shard. */
+    @Test
+    void excludesTheSuccessorOfARecordWhosePeerFollowsTheCut() {
+        makeKeyHot(cutKey);
+        makeKeyHot(uncutKey);
+        Write successor = scenario.createTransaction(uncutKey);
+        long successorNanos = scenario.scheduler.getNanos() + 30 * MILLISECOND;
+        scenario.cluster.network.addFilter((_, _, type, _) ->
+                type == Scenario.PREPARE && Math.abs(scenario.scheduler.getNanos() - successorNanos) < 15 * MILLISECOND
+                        ? 380 * MILLISECOND
+                        : SimulatedNetwork.MessageFilter.PASS);
+        cutOtherShardsBeforeTheNextVotes();
+        scenario.startWrite(SITE_A, second, _ -> {});
+        scenario.scheduler.runFor(25 * MILLISECOND);
+
+        scenario.sendUntilFault(SITE_A, successor, "participant.afterRecordRaised", _ -> {});
+
+        scenario.commitWrite(SITE_A, successor);
+        scenario.assertApplied(uncutKey, first, second, successor);
+        assertSnapshotHolds(first);
     }
 
     @Test
@@ -394,11 +416,11 @@ class SnapshotTest {
                 .doesNotContainKey("later");
     }
 
-    private void makeUncutKeyHot() {
+    private void makeKeyHot(String key) {
         scenario.cluster.network.inSiteDelayNanos = 4 * MILLISECOND;
         for (int count = 0; count < 8; count++) {
             Mutation check = Mutation.createCheck(
-                    uncutKey, new Condition.LastWriteIs(first.request().id()));
+                    key, new Condition.LastWriteIs(first.request().id()));
             scenario.startWrite(SITE_A, scenario.createTransaction(List.of(check)), _ -> {});
         }
         scenario.scheduler.runFor(SECOND);
