@@ -50,6 +50,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 
 ## Hot items
 
+- [record-then-prepare](record-then-prepare.md): A hot item's operations are logged first, so that no mark lasts a round trip. It replaces the slots, deferrals and priority path below.
 - [leader-site](leader-site.md): All leaders are in one site, so that a mark lasts one round trip.
 - [site-entries](site-entries.md): Each site's slot, leader priority and capacity are in the map.
 - [retry-slots](retry-slots.md): A rejected writer is told when to retry.

@@ -7,7 +7,7 @@
 **Cause.** A plain write's ledger key and shard follow from its item's key, as the current table encodes it.
 
 **Fix.** The map keeps the hashed key names of recently deleted tables (`TablePredecessors`), and `ReplayLookup` looks a write up under each other key before it is sent.
-[protocol.md](../../docs/contributors/protocol.md#ledger) has the bounds. Only cluster version 5 stores them.
+[protocol.md](../../docs/contributors/ledger.md) has the bounds. Only cluster version 5 stores them.
 
 **Rejected.** The definitions of undeletable tables need no format change, but a purge removes them. A ledger key without the item's key would not help with another partition key,
 since the record must be in the item's log entry. Status 500 for every write that cannot be ruled out would stop a recreated table for 22 minutes.
