@@ -128,7 +128,8 @@ class SnapshotTest {
     void excludesTheSuccessorOfARecordWhosePeerFollowsTheCut() {
         makeKeyHot(cutKey);
         makeKeyHot(uncutKey);
-        Write successor = scenario.createTransaction(uncutKey);
+        String otherKey = scenario.createKey(UNCUT_SHARD);
+        Write successor = scenario.createTransaction(uncutKey, otherKey);
         long successorNanos = scenario.scheduler.getNanos() + 30 * MILLISECOND;
         scenario.cluster.network.addFilter((_, _, type, _) ->
                 type == Scenario.PREPARE && Math.abs(scenario.scheduler.getNanos() - successorNanos) < 15 * MILLISECOND
@@ -143,6 +144,7 @@ class SnapshotTest {
         scenario.commitWrite(SITE_A, successor);
         scenario.assertApplied(uncutKey, first, second, successor);
         assertSnapshotHolds(first);
+        assertThat(((SnapshotResult.Page) readPartition(otherKey)).items()).isEmpty();
     }
 
     @Test
