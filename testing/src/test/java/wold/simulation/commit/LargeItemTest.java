@@ -230,6 +230,9 @@ class LargeItemTest {
                 .limit(21)
                 .toList();
         ids.subList(12, 21).forEach(id -> commitTransaction(List.of(createPut(id))));
+        long maxAgeMillis = TransactionSettings.DEFAULT.getMaxRequestAgeMillis();
+        // The arrivals below must not precede the start of the cluster.
+        scenario.scheduler.runFor(maxAgeMillis * Scheduler.MILLISECOND);
         scenario.simulation.waitUntilQuiescent();
         Runnable resumeReplication =
                 scenario.dropReplication(scenario.getLeader(Scenario.NEIGHBOR_SHARD), Scenario.NEIGHBOR_SHARD);
@@ -242,7 +245,11 @@ class LargeItemTest {
             scenario.cluster.connectClient(
                     0,
                     selectSite(SITE_A),
-                    loop -> loop.getDatabase().writeTransaction(token, token, operations, _ -> {}));
+                    // The request is stale by its abandonment, so no second attempt marks the items before the read's
+                    // next round.
+                    loop -> loop.getDatabase()
+                            .bindArrival(loop.getDatabase().getClusterMillis() - maxAgeMillis + 400)
+                            .writeTransaction(token, token, operations, _ -> {}));
         }
         scenario.scheduler.runFor(200 * Scheduler.MILLISECOND);
 
@@ -250,6 +257,13 @@ class LargeItemTest {
             assertThat(result.items().subList(0, 12)).containsOnlyNulls();
             assertThat(result.items().subList(12, 21)).doesNotContainNull();
         });
+        assertThat(scenario.cluster.listLoops().stream()
+                        .mapToLong(loop -> loop.getNodeLoop()
+                                .getTransactions()
+                                .getStatistics()
+                                .abandonedCount())
+                        .sum())
+                .isEqualTo(2);
         resumeReplication.run();
     }
 
