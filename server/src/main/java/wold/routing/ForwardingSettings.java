@@ -8,7 +8,7 @@ package wold.routing;
  * @param maxLinkCount the most links that a machine has inside its site; a site that would need more uses relays
  */
 public record ForwardingSettings(int minForwardingNodeCount, int maxLinkCount) {
-    public static final ForwardingSettings DEFAULT = new ForwardingSettings(4, 16);
+    public static final ForwardingSettings DEFAULT = new ForwardingSettings(3, 16);
 
     boolean needsRelays(int nodeCount) {
         return nodeCount >= minForwardingNodeCount && nodeCount - 1 > maxLinkCount;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wold.codec.ByteWriter;
 import wold.runtime.SendSchedule;
 
-/** The links that up to three loops share, owned by one thread. It merges their frames for each link. */
+/** The links that several loops share, owned by one thread. It merges their frames for each link. */
 public final class SharedLinks {
     private final FrameOutbox outbox;
     private final @Nullable Executor linkThread;

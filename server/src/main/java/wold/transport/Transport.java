@@ -18,8 +18,8 @@ import wold.time.ClusterClock;
 /** The sans-IO transport of one node: it hands each inbound frame to the loops that its messages address. */
 public final class Transport implements Network.Receiver {
     public static final int MAX_LOOP_COUNT = Network.FIRST_LINK_POOL;
-    /** Compression, TLS and system calls take a quarter of a leader's CPU time (journal/link-threads.md). */
-    public static final int LOOPS_PER_LINK_THREAD = 3;
+    /** Compression, TLS and system calls take a seventh as much CPU time as a leader's loops (journal/one-cycle.md). */
+    public static final int LOOPS_PER_LINK_THREAD = 5;
 
     static final int MAX_TRANSPORT_TYPE = 15;
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);

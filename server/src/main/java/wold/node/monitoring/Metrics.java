@@ -266,6 +266,10 @@ public final class Metrics {
                 "loop_core_wait_ratio",
                 "Share of the last 10 s in which a loop had work and no core",
                 snapshot.slowdown().coreWaitPercent() / 100.0);
+        addGauge(
+                "cycle_period_seconds",
+                "Period of the syncs and frames, or 0 at a low load",
+                (double) snapshot.cyclePeriodNanos() / NANOS_PER_SECOND);
         addCounter("loop_iterations", "Iterations of all loops", snapshot.loopIterationCount());
         addGauge(
                 "peer_retransmission_ratio",

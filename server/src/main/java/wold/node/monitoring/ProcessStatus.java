@@ -27,6 +27,7 @@ public record ProcessStatus(
         boolean draining,
         boolean refusedAsRemoved,
         long loopIterationCount,
+        long cyclePeriodNanos,
         long loopLagNanos,
         Slowdown slowdown,
         int peerConnectionCount,
