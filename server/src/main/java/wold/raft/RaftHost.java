@@ -181,19 +181,6 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         return loop.nowNanos < loop.applyBacklogExpiryNanos;
     }
 
-    /** Returns whether an acknowledgement of the node has recently advanced a commit index. */
-    public boolean completesQuorums(int nodeId) {
-        return loop.getPeer(nodeId).completesQuorums();
-    }
-
-    /** Does the work of {@link #flush} for the leader of one shard. */
-    public void flushShard(int shard) {
-        RaftGroup group = findGroup(shard);
-        if (group != null && group.getLeader() != null) {
-            group.getLeader().flush();
-        }
-    }
-
     /** Writes and sends this iteration's urgent entries and confirmations. Call it before {@link LoopStorage#flush}. */
     public void flush() {
         while (!loop.dirtyLeaders.isEmpty()) {

@@ -1,5 +1,7 @@
 package wold.transport;
 
+import org.agrona.collections.Int2IntHashMap;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +33,9 @@ final class FailureDetector implements PeerStatus {
     /** An advance of cluster time, by a peer, from which this node's monotonic clock counts as having stood still. */
     private static final long MAX_CLOCK_STOP_MILLIS = 60_000;
 
+    /** A node of such a site has so small a share of the requests that a later failover costs less than false suspicions do. */
+    private static final int MIN_LARGE_SITE_NODE_COUNT = 8;
+
     private record StoredReading(WallReading reading, long clusterOffsetMillis) {}
 
     private final LoopContext context;
@@ -43,6 +48,8 @@ final class FailureDetector implements PeerStatus {
     /** Copied on write, so that a query takes no lock. */
     private volatile Int2ObjectHashMap<PeerMonitor> monitorByNodeId = new Int2ObjectHashMap<>();
 
+    private final Int2IntHashMap largeSiteIndexByNodeId = new Int2IntHashMap(-1);
+    private long[] answeredPingNanosByLargeSite = {};
     private long lastTickNanos;
     private long previousElapsedNanos;
     private volatile BooleanSupplier declinesForwarding = () -> false;
@@ -86,6 +93,20 @@ final class FailureDetector implements PeerStatus {
     @Override
     public long getRoundTripNanos(int nodeId) {
         return isPeer(nodeId) ? queryMonitor(nodeId).roundTripNanos : 0;
+    }
+
+    /** Runs on loop 0. */
+    void setSites(List<int[]> nodeIdsBySite) {
+        largeSiteIndexByNodeId.clear();
+        answeredPingNanosByLargeSite = new long[nodeIdsBySite.size()];
+        for (int siteIndex = 0; siteIndex < nodeIdsBySite.size(); siteIndex++) {
+            if (nodeIdsBySite.get(siteIndex).length >= MIN_LARGE_SITE_NODE_COUNT) {
+                for (int nodeId : nodeIdsBySite.get(siteIndex)) {
+                    largeSiteIndexByNodeId.put(nodeId, siteIndex);
+                }
+            }
+        }
+        Arrays.fill(answeredPingNanosByLargeSite, PeerMonitor.NEVER);
     }
 
     void declineForwardingWhile(BooleanSupplier condition) {
@@ -156,7 +177,8 @@ final class FailureDetector implements PeerStatus {
         for (int i = 0; i < monitors.size(); i++) {
             PeerMonitor monitor = monitors.get(i);
             boolean wasSuspected = monitor.suspected;
-            if (monitor.advanceTime(nowNanos, stallNanos)) {
+            int siteIndex = largeSiteIndexByNodeId.get(monitor.nodeId);
+            if (monitor.advanceTime(nowNanos, stallNanos, siteIndex < 0 ? PeerMonitor.NEVER : answeredPingNanosByLargeSite[siteIndex])) {
                 beginProbe(monitor.nodeId, PING).writeLong(incarnation).writeLong(nowNanos);
                 outbox.endMessage();
             }
@@ -202,6 +224,10 @@ final class FailureDetector implements PeerStatus {
             }
             monitor.recordPong(context.clock().getNanos(), pingNanos, peerIncarnation);
             logChange(monitor, wasSuspected, "ping answered");
+            int siteIndex = largeSiteIndexByNodeId.get(senderId);
+            if (siteIndex >= 0) {
+                answeredPingNanosByLargeSite[siteIndex] = Math.max(answeredPingNanosByLargeSite[siteIndex], monitor.answeredPingNanos);
+            }
         }
     }
 

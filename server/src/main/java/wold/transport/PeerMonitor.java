@@ -11,7 +11,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * stalls, and an occasional pause does not delay a failover (journal/failure-detection.md).
  */
 final class PeerMonitor {
-    private static final long NEVER = Long.MIN_VALUE / 2;
+    static final long NEVER = Long.MIN_VALUE / 2;
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int IDLE_PING_FACTOR = 20;
     /** While the peer sends data, pings only have to prove that it receives this node's frames. */
@@ -22,6 +22,9 @@ final class PeerMonitor {
     private static final int MAX_TIMEOUT_FACTOR = 7;
     /** For this multiple of {@code suspicionTimeoutNanos} after an outage, a stall is its backlog and predicts no other. */
     private static final int BACKLOG_FACTOR = 3;
+
+    /** Multiplies the timeout while other nodes of a large site answer. A host's stalls end within it, and a failover would save little. */
+    private static final int LONE_SILENCE_FACTOR = 2;
 
     /** After this time, a message to the node either arrives or causes another report of its last hop. */
     private static final long LAST_HOP_REPORT_VALIDITY_NANOS = MILLISECONDS.toNanos(500);
@@ -77,8 +80,9 @@ final class PeerMonitor {
      * Advances the state and returns whether to send a ping.
      *
      * @param stallNanos the time since the previous call during which this node did not run
+     * @param siteAnsweredPingNanos the latest {@code answeredPingNanos} in the peer's site if that is large, or else {@link #NEVER}
      */
-    boolean advanceTime(long nowNanos, long stallNanos) {
+    boolean advanceTime(long nowNanos, long stallNanos, long siteAnsweredPingNanos) {
         if (suspectedByLastHop && nowNanos - lastHopReportNanos >= LAST_HOP_REPORT_VALIDITY_NANOS) {
             suspectedByLastHop = false;
         }
@@ -120,7 +124,7 @@ final class PeerMonitor {
             }
             pingWaitNanos = nowNanos - unansweredSinceNanos;
             hadOutage |= Math.min(pingWaitNanos, nowNanos - lastFrameNanos) > getMaxTimeoutNanos();
-            suspected = suspected || isTimedOut(nowNanos);
+            suspected = suspected || isTimedOut(nowNanos, siteAnsweredPingNanos - settings.pingIntervalNanos() > unansweredSinceNanos);
             if (delayNanos >= 0) {
                 delayNanos = Math.max(meanDelayNanos, pingWaitNanos - roundTripNanos);
             }
@@ -142,9 +146,9 @@ final class PeerMonitor {
     }
 
     /** Other frames postpone suspicion for a limited time, because they do not prove that the peer receives any. */
-    private boolean isTimedOut(long nowNanos) {
+    private boolean isTimedOut(long nowNanos, boolean isLoneSilence) {
         long timeoutNanos = Math.max(
-                Math.max(extendedTimeoutNanos, settings.suspicionTimeoutNanos() - settings.pingIntervalNanos()),
+                Math.max(extendedTimeoutNanos, (isLoneSilence ? LONE_SILENCE_FACTOR : 1) * (settings.suspicionTimeoutNanos() - settings.pingIntervalNanos())),
                 roundTripNanos + settings.suspicionTimeoutNanos() / 2);
         return Math.min(pingWaitNanos, nowNanos - lastFrameNanos) > timeoutNanos
                 || pingWaitNanos > 2 * timeoutNanos - (BUSY_PING_FACTOR - 1) * settings.pingIntervalNanos();

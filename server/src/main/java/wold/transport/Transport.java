@@ -85,6 +85,11 @@ public final class Transport implements Network.Receiver {
         return detector.getDelayNanos(nodeId);
     }
 
+    /** Tells the failure detector which nodes fail together. Call it on loop 0. */
+    public void setSites(List<int[]> nodeIdsBySite) {
+        detector.setSites(nodeIdsBySite);
+    }
+
     /** While {@code condition} holds, each pong asks its receiver to forward through other nodes. Loop 0 evaluates it. */
     public void declineForwardingWhile(BooleanSupplier condition) {
         detector.declineForwardingWhile(condition);

@@ -389,12 +389,8 @@ public final class Leader {
             loop.unsyncedPositions.addLeaderPosition(group, index, batch);
         }
         boolean hasConfirmed = member.quorumRound > confirmedRound && advanceConfirmedRound();
-        long commitIndex = group.getCommitIndex();
-        if (member.quorumIndex > commitIndex) {
+        if (member.quorumIndex > group.getCommitIndex()) {
             advanceCommitIndex();
-            if (group.getCommitIndex() > commitIndex) {
-                member.peer.recordCompletedQuorum();
-            }
         }
         if (hasConfirmed) {
             termQueries.answerQueries();

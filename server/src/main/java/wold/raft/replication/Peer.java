@@ -27,7 +27,6 @@ public final class Peer {
     /** For how long another member had not reached the peer at {@code monitoringStartNanos}, or 0. */
     private long inheritedAbsenceNanos;
 
-    private long quorumExpiryNanos;
     private long stampNanos;
     private long inFlightBytes;
 
@@ -55,14 +54,6 @@ public final class Peer {
             inheritedAbsenceNanos = 0;
         }
         useNanos = loop.nowNanos;
-    }
-
-    void recordCompletedQuorum() {
-        quorumExpiryNanos = loop.nowNanos + loop.settings.heartbeatNanos() / 4;
-    }
-
-    public boolean completesQuorums() {
-        return loop.nowNanos < quorumExpiryNanos;
     }
 
     /** Equals the local loop count until an acknowledgement has stated the peer's. */
