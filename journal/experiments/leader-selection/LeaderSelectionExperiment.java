@@ -43,7 +43,7 @@ public final class LeaderSelectionExperiment {
             default -> {}
         }
         List<Step> steps = new ArrayList<>();
-        runSteps(load, 10, parts[0].equals("overload") ? value : 1, steps);
+        runSteps(load, 10, parts[0].equals("overload") || (parts[0].equals("lose-site") && value > 0) ? value : 1, steps);
         repair.run();
         load.cluster.machines.forEach(machine -> {
             machine.cpuShare = 1;

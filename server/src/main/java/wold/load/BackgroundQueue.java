@@ -71,7 +71,7 @@ public final class BackgroundQueue {
 
     /** Returns whether the loop applies more than its shards' periodic entries and occasional writes. */
     boolean hasSteadyWrites() {
-        return writeBytesPerSecond >= MIN_WRITE_BYTES_PER_SECOND / 4;
+        return writeBytesPerSecond >= MIN_WRITE_BYTES_PER_SECOND / 16;
     }
 
     /** {@code totalWrittenBytes} counts the entries that the loop has applied, and {@code delayNanos} is its queueing delay. */

@@ -19,7 +19,7 @@ import wold.simulation.failover.PurchaseLoad.Phase;
 
 /**
  * The rule for who leads, in a closed loop with load control and the simulator's CPU cost model. Times are virtual. The
- * property {@code wold.siteSizes} sets the nodes per site of the stability test; 333 needs a heap of 10 GiB.
+ * property {@code wold.siteSizes} sets the nodes per site of the stability test; 333 needs a heap of 9 GiB.
  */
 class LeaderSelectionTest {
     private static final int SUSTAINED_RATE = 12_000;
