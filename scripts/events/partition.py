@@ -1,4 +1,4 @@
-"""One large partition, and clients that page through it."""
+"""One large partition, and clients that load it, index it and page through it."""
 
 import json
 import re
@@ -65,8 +65,22 @@ def load_partition(cluster: Cluster) -> None:
         "AttributeDefinitions": [{"AttributeName": "pk", "AttributeType": "S"}, {"AttributeName": "sk", "AttributeType": "N"}],
     }
     wait_until(lambda: ApiClient(node).send_request("CreateTable", definition), f"the creation of table={TABLE_NAME}")
+    write_partition(cluster)
+
+
+def write_partition(cluster: Cluster) -> None:
+    node = cluster.get_first_node("a")
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         list(executor.map(lambda writer_index: write_rows(node, writer_index), range(WRITER_COUNT)))
+
+
+def add_index(cluster: Cluster) -> None:
+    """Returns once a global index of all rows is active."""
+    client = ApiClient(cluster.get_first_node("a"))
+    index = {"IndexName": "by_row", "KeySchema": [{"AttributeName": "sk", "KeyType": "HASH"}], "Projection": {"ProjectionType": "ALL"}}
+    update = {"AttributeDefinitions": [{"AttributeName": "sk", "AttributeType": "N"}], "GlobalSecondaryIndexUpdates": [{"Create": index}]}
+    wait_until(lambda: client.send_request("UpdateTable", {"TableName": TABLE_NAME} | update), "the creation of the index")
+    wait_until(lambda: b'"IndexStatus":"ACTIVE"' in (client.send_request("DescribeTable", {"TableName": TABLE_NAME}) or b""), "the backfill")
 
 
 def read_pages(node: Node, end_time: float) -> int:

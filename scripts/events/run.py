@@ -12,14 +12,14 @@ import traceback
 from pathlib import Path
 
 from .cluster import Cluster
+from .figure import Figure
 from .network import Network
 from .processes import run_command, start_pinned_process, wait_until
 from .recorder import record_metrics
-from .scenarios import EVENTS, Event, Figure
-from .timeline import Timeline
+from .scenarios import EVENTS, Event
+from .timeline import CLIENT_TIMEOUT_SECONDS, Timeline
 
 BASELINE_SECONDS = 5
-CLIENT_TIMEOUT_SECONDS = 1
 COLUMNS = ["nodes per site, client, rate", "event", "% on time before", "late", "of them hot", "p50 ms", "figures (targets); misses are bold"]
 
 

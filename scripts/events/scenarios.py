@@ -7,28 +7,12 @@ from dataclasses import dataclass
 from functools import partial
 
 from .cluster import Cluster, Node
-from .partition import load_partition, read_partition
+from .figure import Figure
+from .partition import add_index, load_partition, read_partition, write_partition
 from .processes import start_pinned_process, wait_until
 from .timeline import ON_TIME_TARGET_PERCENT, Timeline
 
 FAULT_SECONDS = 20
-
-
-@dataclass(frozen=True)
-class Figure:
-    name: str
-    value: float
-    minimum: float | None = None
-    maximum: float | None = None
-
-    def meets_target(self) -> bool:
-        return self.value >= self.minimum if self.maximum is None else self.value <= self.maximum
-
-    def format_text(self) -> str:
-        text = f"{self.name} {round(self.value, 3):g}"
-        target = f"at least {self.minimum:g}" if self.maximum is None else f"at most {self.maximum:g}"
-        return f"{text if self.meets_target() else f'**{text}**'} ({target})"
-
 
 Evaluator = Callable[[Timeline], list[Figure]]
 
@@ -111,9 +95,16 @@ def kill_leader(cluster: Cluster) -> Evaluator:
     ]
 
 
-def starve_leader(cluster: Cluster) -> Evaluator:
+def restart_leader(cluster: Cluster) -> Evaluator:
     node = cluster.get_first_node("a")
-    processes = [start_pinned_process(node.cores, ["sha256sum", "/dev/zero"]) for _ in range(4)]
+    node.stop_process(signal.SIGTERM)
+    node.start_process()
+    return lambda timeline: [Figure("s of traffic late", timeline.get_late_seconds(), maximum=0.05)]
+
+
+def starve_node(site: str, processes_per_core: int, max_late_seconds: float, cluster: Cluster) -> Evaluator:
+    node = cluster.get_first_node(site)
+    processes = [start_pinned_process(node.cores, ["sha256sum", "/dev/zero"]) for _ in range(processes_per_core * len(node.cores))]
     end_time = time.time() + 2 * FAULT_SECONDS
     leader_counts = []
     while time.time() < end_time:
@@ -125,7 +116,7 @@ def starve_leader(cluster: Cluster) -> Evaluator:
         process.wait()
     returned_count = sum(max(0, later - earlier) for earlier, later in zip(leader_counts, leader_counts[1:]))
     return lambda timeline: [
-        Figure("s of traffic late", timeline.get_late_seconds(), maximum=0.5),
+        Figure("s of traffic late", timeline.get_late_seconds(), maximum=max_late_seconds),
         Figure("leaders that returned", returned_count, maximum=0),
     ]
 
@@ -145,6 +136,20 @@ def run_partition_readers(cluster: Cluster) -> Evaluator:
         compute_on_time_figure(timeline, start_time, ON_TIME_TARGET_PERCENT),
         Figure("errors", timeline.sum_column("errors"), maximum=0),
         Figure("pages read", page_count, minimum=1),
+    ]
+
+
+def run_background_job(run_job: Callable[[Cluster], None], cluster: Cluster) -> Evaluator:
+    """The run fails if the job outlasts the load."""
+    start_time = time.time()
+    run_job(cluster)
+    end_time = time.time()
+    return lambda timeline: [
+        Figure(
+            f"% on time in the job's {end_time - start_time:.0f} s",
+            timeline.select_period(0, end_time).get_on_time_percent(),
+            minimum=ON_TIME_TARGET_PERCENT,
+        )
     ]
 
 
@@ -177,9 +182,14 @@ EVENTS = {
     "kill-leader": Event(kill_leader, load_seconds=80),
     "lost-site": Event(partial(lose_leader_site, 100), load_seconds=120),
     "lossy-site": Event(partial(lose_leader_site, 20), load_seconds=120),
-    "busy-cores": Event(starve_leader, load_seconds=3 * FAULT_SECONDS),
+    "restart-leader": Event(restart_leader, load_seconds=100),
+    "busy-cores": Event(partial(starve_node, "a", 2, 0.5), load_seconds=3 * FAULT_SECONDS),
+    "busy-leader": Event(partial(starve_node, "a", 1, 0.1), load_seconds=3 * FAULT_SECONDS),
+    "busy-follower": Event(partial(starve_node, "b", 1, 0.1), load_seconds=3 * FAULT_SECONDS),
     "kill-all": Event(kill_all_nodes, load_seconds=80),
     "partition-readers": Event(run_partition_readers, prepare_data=load_partition),
+    "bulk-load": Event(partial(run_background_job, write_partition), load_seconds=120, prepare_data=load_partition),
+    "index-backfill": Event(partial(run_background_job, add_index), load_seconds=180, prepare_data=load_partition),
     "outage-shutdown": Event(partial(restart_during_outage, signal.SIGTERM, Node.reset_boot_state), load_seconds=145),
     "outage-crash": Event(partial(restart_during_outage, signal.SIGKILL, Node.reset_boot_state), load_seconds=130),
     "outage-container": Event(partial(restart_during_outage, signal.SIGKILL, Node.clear_shared_memory), load_seconds=130),

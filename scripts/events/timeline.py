@@ -5,6 +5,7 @@ import math
 from pathlib import Path
 
 ROWS_PER_SECOND = 10
+CLIENT_TIMEOUT_SECONDS = 1
 ON_TIME_TARGET_PERCENT = 99.9
 
 
@@ -22,6 +23,9 @@ class Timeline:
 
     def select_period(self, start_time: float, end_time: float = math.inf) -> "Timeline":
         return Timeline([row for row in self.rows if start_time <= row["unix_ms"] / 1000 < end_time], self.rate)
+
+    def exclude_period(self, start_time: float, end_time: float) -> "Timeline":
+        return Timeline([row for row in self.rows if not start_time <= row["unix_ms"] / 1000 < end_time], self.rate)
 
     def sum_column(self, name: str) -> float:
         return sum(row[name] for row in self.rows) if any(row["arrivals"] for row in self.rows) else math.nan
