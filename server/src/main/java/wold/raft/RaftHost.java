@@ -157,6 +157,11 @@ public final class RaftHost implements LoopStorage.Listener, MessageHandler {
         loop.delay.setLoad(load);
     }
 
+    /** Lets leaders return at once after repeated faults, so that the warm-up does not wait. */
+    public void resetLeaderBackoff() {
+        loop.delay.resetBackoff();
+    }
+
     /** While the JVM is compiling the leader's code, a busy leader moves here only if it must. */
     public void setWarmingUp(boolean isWarmingUp) {
         loop.isWarmingUp = isWarmingUp;

@@ -1,13 +1,13 @@
 package wold.transport;
 
-import org.agrona.collections.Int2IntHashMap;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,7 +178,10 @@ final class FailureDetector implements PeerStatus {
             PeerMonitor monitor = monitors.get(i);
             boolean wasSuspected = monitor.suspected;
             int siteIndex = largeSiteIndexByNodeId.get(monitor.nodeId);
-            if (monitor.advanceTime(nowNanos, stallNanos, siteIndex < 0 ? PeerMonitor.NEVER : answeredPingNanosByLargeSite[siteIndex])) {
+            if (monitor.advanceTime(
+                    nowNanos,
+                    stallNanos,
+                    siteIndex < 0 ? PeerMonitor.NEVER : answeredPingNanosByLargeSite[siteIndex])) {
                 beginProbe(monitor.nodeId, PING).writeLong(incarnation).writeLong(nowNanos);
                 outbox.endMessage();
             }
@@ -226,7 +229,8 @@ final class FailureDetector implements PeerStatus {
             logChange(monitor, wasSuspected, "ping answered");
             int siteIndex = largeSiteIndexByNodeId.get(senderId);
             if (siteIndex >= 0) {
-                answeredPingNanosByLargeSite[siteIndex] = Math.max(answeredPingNanosByLargeSite[siteIndex], monitor.answeredPingNanos);
+                answeredPingNanosByLargeSite[siteIndex] =
+                        Math.max(answeredPingNanosByLargeSite[siteIndex], monitor.answeredPingNanos);
             }
         }
     }

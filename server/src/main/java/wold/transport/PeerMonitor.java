@@ -124,7 +124,9 @@ final class PeerMonitor {
             }
             pingWaitNanos = nowNanos - unansweredSinceNanos;
             hadOutage |= Math.min(pingWaitNanos, nowNanos - lastFrameNanos) > getMaxTimeoutNanos();
-            suspected = suspected || isTimedOut(nowNanos, siteAnsweredPingNanos - settings.pingIntervalNanos() > unansweredSinceNanos);
+            suspected = suspected
+                    || isTimedOut(
+                            nowNanos, siteAnsweredPingNanos - settings.pingIntervalNanos() > unansweredSinceNanos);
             if (delayNanos >= 0) {
                 delayNanos = Math.max(meanDelayNanos, pingWaitNanos - roundTripNanos);
             }
@@ -148,7 +150,10 @@ final class PeerMonitor {
     /** Other frames postpone suspicion for a limited time, because they do not prove that the peer receives any. */
     private boolean isTimedOut(long nowNanos, boolean isLoneSilence) {
         long timeoutNanos = Math.max(
-                Math.max(extendedTimeoutNanos, (isLoneSilence ? LONE_SILENCE_FACTOR : 1) * (settings.suspicionTimeoutNanos() - settings.pingIntervalNanos())),
+                Math.max(
+                        extendedTimeoutNanos,
+                        (isLoneSilence ? LONE_SILENCE_FACTOR : 1)
+                                * (settings.suspicionTimeoutNanos() - settings.pingIntervalNanos())),
                 roundTripNanos + settings.suspicionTimeoutNanos() / 2);
         return Math.min(pingWaitNanos, nowNanos - lastFrameNanos) > timeoutNanos
                 || pingWaitNanos > 2 * timeoutNanos - (BUSY_PING_FACTOR - 1) * settings.pingIntervalNanos();

@@ -102,6 +102,10 @@ final class ShadowNode implements Network, AutoCloseable {
         loops.getFirst().components.getLoadControl().getQueue().exhaustBurstCredit();
     }
 
+    void resetLeaderBackoff() {
+        loops.forEach(loop -> loop.components.getRaft().resetLeaderBackoff());
+    }
+
     void beginShutdown() {
         loops.forEach(loop -> loop.components.getRaft().beginShutdown());
     }

@@ -107,6 +107,8 @@ final class ShadowScenario implements AutoCloseable {
         }
         runCongestedSteps(CONGESTION_MILLIS);
         for (int millis = 0; millis < RETURN_TIMEOUT_MILLIS && !haveLeadersReturned(); millis += POLL_MILLIS) {
+            IntStream.range(0, ShadowCluster.NODES_PER_SITE)
+                    .forEach(index -> cluster.getNode(index).resetLeaderBackoff());
             runSteps(POLL_MILLIS, REQUESTS_PER_STEP / 2);
         }
         // A new map invalidates what the gateways have cached, as a change of the leader site does.

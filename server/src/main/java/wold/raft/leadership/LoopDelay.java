@@ -113,6 +113,11 @@ public final class LoopDelay {
         receiptNanos = nowNanos;
     }
 
+    public void resetBackoff() {
+        backoffNanos = 0;
+        backoffEndNanos = 0;
+    }
+
     /** A leader has been deposed, or leaves because this loop is slow. */
     public void recordLostLeader(long nowNanos) {
         if (hasReceivedSinceLoss) {

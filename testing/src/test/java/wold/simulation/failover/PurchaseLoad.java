@@ -69,7 +69,8 @@ final class PurchaseLoad {
         scheduler = new Scheduler(seed, null);
         simulation = new Simulation(scheduler, simulationSettings);
         cluster = simulation.cluster;
-        // With the simulator's usual write buffer, checkpoints would be the bottleneck. Large clusters have little load per node.
+        // With the simulator's usual write buffer, checkpoints would be the bottleneck. Large clusters have little load
+        // per node.
         int memoryBytes = (nodesPerSite > 8 ? 2 : 32) << 20;
         cluster.machines.forEach(machine -> machine.adjustSettings = settings -> new NodeSettings(
                 settings.transport(),
