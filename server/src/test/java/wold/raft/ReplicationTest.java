@@ -40,6 +40,30 @@ class ReplicationTest {
                         6L));
     }
 
+    /** A leader with a newer last term could still replace them (figure 8 of the Raft paper). */
+    @Test
+    void commitsNoEntryOfAnEarlierTermBeforeOneOfItsOwn() {
+        TestCluster small = TestCluster.startCluster(3, 3, 1, TestCluster.SMALL_SETTINGS);
+        ReplicaStatus initial = small.getNode(3).getStatus(0);
+        small.isolatedNodeIds.add(3);
+        small.isLost = envelope -> envelope.type() != RaftMessage.APPEND;
+        small.appendCommands(20, 60);
+        small.runFor(50);
+        small.getNode(1).crash();
+        small.isolatedNodeIds.clear();
+        // Node 3 gets only the first window of the entries that it lacks.
+        small.isLost = envelope -> envelope.type() == RaftMessage.APPEND
+                && small.getNode(3).getStatus(0).lastIndex() > initial.lastIndex();
+
+        small.runUntil(5_000, () -> small.getNode(3).getStatus(0).lastIndex() > initial.lastIndex());
+        small.runFor(200);
+
+        assertThat(small.getNode(2).getStatus(0).leaderId()).isEqualTo(2);
+        assertThat(small.getNode(3).getStatus(0).lastTerm()).isEqualTo(initial.term());
+        assertThat(small.getNode(2).stateMachines.get(0).replica.getCommitIndex())
+                .isLessThanOrEqualTo(initial.lastIndex());
+    }
+
     @Test
     void finishesASnapshotWhoseChunksAreFurtherApartThanItsTimeout() {
         RaftSettings small = TestCluster.SMALL_SETTINGS;

@@ -65,6 +65,18 @@ class RecordTest {
         scenario.assertApplied(coldKey, transaction);
     }
 
+    /** A client in another site makes the participants report their tentative votes. */
+    @Test
+    void recordsNothingUntilTheOtherVoteIsDurable() {
+        Runnable passReplication = scenario.dropReplication(scenario.getLeader(NEIGHBOR_SHARD), NEIGHBOR_SHARD);
+        scenario.sendUntilFault(Scenario.SITE_B, transaction, "coordinator.afterDelegationRequest", _ -> {});
+        scenario.scheduler.runFor(200 * MILLISECOND);
+
+        scenario.assertApplied(hotKey);
+        passReplication.run();
+        scenario.commitWrite(SITE_A, transaction);
+    }
+
     @Test
     void neitherVotesNorTimesOutUntilTheRecordHasCommitted() {
         Runnable passReplication = scenario.dropReplication(hotLeader, REMOTE_SHARD);
