@@ -123,7 +123,7 @@ public final class Voter {
         }
         Message answer = createAnswerWithoutVote(leader, prepare);
         if (answer == null) {
-            castVote(task);
+            recordOrVote(task);
         } else if (!(answer instanceof Message.DelegationRequest)
                 || prepare.delegation() != null
                 || admission.admitDelegation(task)) {
@@ -177,8 +177,8 @@ public final class Voter {
         return new Message.DelegationRequest(prepare.attempt(), leader.getTailPosition(), 0, false);
     }
 
-    /** Evaluates the operations and votes, unless {@code task} must run again or its Prepare must be repeated. */
-    private void castVote(PrepareTask task) {
+    /** Appends a record or a vote, unless {@code task} must run again or its Prepare must be repeated. */
+    private void recordOrVote(PrepareTask task) {
         ShardLeader leader = task.leader;
         List<Operation> operations = task.prepare.operations();
         Message.Delegation delegation = task.prepare.delegation();
@@ -196,23 +196,26 @@ public final class Voter {
                 && waiters.awaitInterval(operations, task)) {
             return;
         }
-        boolean isTooLarge = task.prepare.allowedBytes() == Message.Prepare.TOO_LARGE;
-        if (delegation != null
-                && !isTooLarge
-                && hotItems.needsRecord(leader, task.prepare)
-                && writeSets.admitRecord(leader, operations)) {
-            if (admission.hasFinalVoteMemory()) {
-                hotItems.recordAvoidedConflicts(leader, operations);
-                recorder.recordPrepare(
-                        task, delegation, assignTimestamp(leader, delegation), reasons -> castNoVote(task, reasons));
-            }
-            return;
+        if (delegation == null
+                || task.prepare.allowedBytes() == Message.Prepare.TOO_LARGE
+                || !hotItems.needsRecord(leader, task.prepare)
+                || !writeSets.admitRecord(leader, operations)) {
+            castVote(task);
+        } else if (admission.hasFinalVoteMemory()) {
+            hotItems.recordAvoidedConflicts(leader, operations);
+            recorder.recordPrepare(
+                    task, delegation, assignTimestamp(leader, delegation), reasons -> castNoVote(task, reasons));
         }
+    }
+
+    private void castVote(PrepareTask task) {
+        ShardLeader leader = task.leader;
+        List<Operation> operations = task.prepare.operations();
         PendingRecord inherited = RecordQueue.findInherited(leader, operations);
         if (inherited != null) {
-            // Its attempt may have been reported, so it proves no conflict. It can also wait for an attempt that has no
-            // timeout.
-            if (delegation != null || task.prepare.replacesVote()) {
+            // The record may have been reported, so it proves no conflict.
+            // It can wait for this attempt in turn, which therefore waits only if it can time out.
+            if (task.prepare.delegation() != null || task.prepare.replacesVote()) {
                 castAbandoningVote(task);
             } else {
                 waiters.awaitRecord(inherited, operations, task);
@@ -220,7 +223,7 @@ public final class Voter {
             return;
         }
         windows.closeWindows(task.prepare.attempt(), operations);
-        if (isTooLarge) {
+        if (task.prepare.allowedBytes() == Message.Prepare.TOO_LARGE) {
             rejectLargeAttempt(task);
             return;
         }
@@ -387,7 +390,7 @@ public final class Voter {
         return false;
     }
 
-    /** A last agent's timestamp exceeds those of the other votes, so that it is the commit timestamp. */
+    /** A delegate's timestamp exceeds those of the earlier votes, so that the delegates alone fix the commit timestamp. */
     private static long assignTimestamp(ShardLeader leader, Message.@Nullable Delegation delegation) {
         if (delegation != null) {
             leader.timestamps.advanceTo(delegation.timestamp());

@@ -111,7 +111,7 @@ public sealed interface Request {
     }
 
     /**
-     * A first pass at the last agent of {@code attempt}: Absent if that has provably cast no vote since
+     * A first pass at the delegate of {@code attempt}: Absent if that has provably cast no vote since
      * {@code requestPosition}, and otherwise InProgress. Its second pass fails if a vote was cast in between.
      */
     record CollectFinalVote(long readId, Position attempt, Position requestPosition) implements Request {}

@@ -146,12 +146,12 @@ public sealed interface Result {
      * Between nodes only: the votes that a coordinator holds for an attempt.
      *
      * @param decided whether the outcome is final; it is a commit of exactly {@code voteIds}, unless there are none
-     * @param lastAgentPosition the position of the last agent's DelegationRequest, if its vote is missing
+     * @param requestPosition the position of the delegate's DelegationRequest, if its vote is missing
      */
     record Votes(
             List<Position> voteIds,
             boolean decided,
-            @Nullable Position lastAgentPosition) implements Result {}
+            @Nullable Position requestPosition) implements Result {}
 
     /**
      * Between nodes only: a first pass whose items exceed its {@code allowedBytes}.

@@ -112,7 +112,7 @@ final class ResultCodec {
                         .writeVarint(size.versionCount());
             case Result.Votes votes -> {
                 FieldCodec.writeList(writeType(writer, Type.VOTES), votes.voteIds(), FieldCodec::writePosition);
-                FieldCodec.writeNullablePosition(writer.writeBoolean(votes.decided()), votes.lastAgentPosition());
+                FieldCodec.writeNullablePosition(writer.writeBoolean(votes.decided()), votes.requestPosition());
             }
         }
     }

@@ -22,7 +22,7 @@ import wold.transaction.support.TransactionSettings;
 /**
  * Learns from their coordinators what becomes of the write marks that one round of a read has met. An attempt that
  * commits takes effect when the last of its votes is disclosed. So the read includes it if its coordinator held exactly
- * the committed votes before the second pass started. It excludes an attempt whose last agent has no vote in the second
+ * the committed votes before the second pass started. It excludes an attempt whose delegate has no vote in the second
  * pass, because waiting for that vote would take a round trip between sites.
  */
 final class MarkOutcomes {
@@ -36,7 +36,7 @@ final class MarkOutcomes {
     private final Map<Position, Result.@Nullable Votes> votesByAttempt = new LinkedHashMap<>();
 
     private final Map<Position, List<Position>> heldVoteIdsByAttempt = new LinkedHashMap<>();
-    /** The second pass for each attempt whose last agent had no vote. */
+    /** The second pass for each attempt whose delegate had no vote. */
     private final Map<Position, Request.Validate> validationsByAttempt = new LinkedHashMap<>();
 
     private int outstandingCount;
@@ -57,7 +57,7 @@ final class MarkOutcomes {
         votesByAttempt.put(pending.attempt(), null);
     }
 
-    /** Runs {@code callback} once: when each attempt has all its votes or an idle last agent, or after a timeout. */
+    /** Runs {@code callback} once: when each attempt has all its votes or an idle delegate, or after a timeout. */
     void awaitVotes(Runnable callback) {
         startStep(
                 List.copyOf(votesByAttempt.keySet()),
@@ -129,8 +129,8 @@ final class MarkOutcomes {
             if (!(result instanceof Result.Votes votes)) {
                 return;
             }
-            if (votes.lastAgentPosition() != null) {
-                collectFinalVote(attempt, votes.lastAgentPosition());
+            if (votes.requestPosition() != null) {
+                collectFinalVote(attempt, votes.requestPosition());
                 return;
             }
             votesByAttempt.put(attempt, votes);
