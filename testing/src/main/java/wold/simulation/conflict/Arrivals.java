@@ -69,6 +69,11 @@ final class Arrivals {
         // The answer to an earlier copy may still be due.
         Arrival previous = lastByAttempt.put(prepare.attempt(), arrival);
         arrival.isExempt = mayBeDelayed(prepare) || (previous != null && previous.isExempt);
+        boolean isOpener = prepare.delegation() == null && !answeredAttempts.contains(prepare.attempt());
+        if (isOpener) {
+            // This copy replaces an earlier one even if its table has become pipelined since.
+            openerByAttempt.remove(prepare.attempt());
+        }
         for (Operation operation : prepare.operations()) {
             if (!rules.isExclusiveItem(operation.key())) {
                 continue;
@@ -80,7 +85,7 @@ final class Arrivals {
                     arrival.holder = vote.attempt();
                 }
             }
-            if (prepare.delegation() == null && !answeredAttempts.contains(prepare.attempt())) {
+            if (isOpener) {
                 addOpener(operation.key(), arrival);
             }
         }
