@@ -83,6 +83,19 @@ Commit 766abf21 ran with and without packing, alternately, on an otherwise idle 
 So packing about pays for itself on one machine, where a byte is nearly free. By the unit costs below, its own cost is about 3 µs over three sites. On real machines it moves work from link threads to the loops:
 packing entries was 6% of a leader's loops in one profile.
 
+## One machine has not become cheaper
+
+Commit 81c59193, which also has records, tracing and the new loop cycle, ran alternately with 0.5.0 in the same way, but without LZ4: one three-loop node per site, 50,000/s and a million members.
+The host withheld 200 s of CPU in its third run, and under 2 s in the others.
+
+| client | 0.5.0: CPU µs | 81c59193 | of that, the leader site: 0.5.0; 81c59193 |
+| --- | --- | --- | --- |
+| HTTP/2 | 71.4, 68.1, 69.9 | 76.6, 67.8, 92.5 | 37, 36, 36; 42, 37, 51 |
+| Stock HTTP/1.1 | 97.8, 95.1, 99.4 | 102.4, 91.4, 136.1 (96.5% on time) | 45, 44, 47; 51, 45, 60 |
+
+**The target of 45 µs is missed, and stock clients get about three quarters of the HTTP/2 rate per core, against a target of 80%.** Their extra 24 to 26 µs match [the socket calls of each request](gateway.md#stock-clients).
+The profile is flat: no method of Wold has over 2 µs, and the leader's largest ones wait for memory. The gateway was not changed.
+
 ## Failures and wrong guesses
 
 - *Packing costs about 2 µs.* The first version took 6.5 µs in a profile on a busy machine. Its decoder merged a dozen short ranges for each row. Patching one copy of the reference
