@@ -73,6 +73,24 @@ public record SimulationSettings(
                 NEVER_NANOS);
     }
 
+    /** Returns these settings with direct messages at any site size, so that a network filter sees the type of each. */
+    public SimulationSettings withoutForwarding() {
+        return new SimulationSettings(
+                nodeCountBySite,
+                gatewaysPerSite,
+                shardCount,
+                replicaCount,
+                maxLoopCount,
+                siteDelayNanos,
+                tickNanos,
+                maxLoopDelayNanos,
+                preemptionProbability,
+                hasSmallLimits,
+                transaction,
+                new ForwardingSettings(Integer.MAX_VALUE, forwarding.maxLinkCount()),
+                replacementDelayNanos);
+    }
+
     /** Returns settings for small nodes, which have one loop and tick rarely, and for the production repair delay. */
     public static SimulationSettings createLarge(int nodesPerSite, int gatewaysPerSite, int shardCount) {
         SimulationSettings standard = createStandard(nodesPerSite, shardCount);
