@@ -49,7 +49,7 @@ public final class SpanRecorder {
             long traceId, int payloadHash, long endNanos, Span.Gateway span, @Nullable Rejection rejection) {
         (rejection == null ? selectRing(span) : rejections).addSpan(traceId, endNanos, span, rejection);
         if (isSampled(payloadHash)) {
-            sample.addSpan(traceId, endNanos, span, null);
+            sample.addSpan(traceId, endNanos, span, rejection);
         }
     }
 

@@ -55,12 +55,13 @@ class SpanRecorderTest {
     }
 
     @Test
-    void sampleHasRecentSampledPayloadsWithoutRejections() {
+    void sampleHasRecentSampledPayloads() {
         spans.recordSpan(1, SAMPLED, clock.getNanos() - 2_000_000_000L, createRequest(1, 50), null);
         spans.recordSpan(2, SAMPLED, clock.getNanos(), createRequest(2, 50), new Rejection("conflict", null));
         spans.recordSpan(3, NOT_SAMPLED, clock.getNanos(), createRequest(3, 50), null);
 
-        assertThat(spans.listSample(1000)).containsExactly(new RecordedSpan(0, createRequest(2, 50), null));
+        assertThat(spans.listSample(1000))
+                .containsExactly(new RecordedSpan(0, createRequest(2, 50), new Rejection("conflict", null)));
     }
 
     private static Span.Gateway createRequest(long requestId, int totalMicros) {

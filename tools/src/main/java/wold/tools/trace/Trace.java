@@ -63,6 +63,17 @@ record Trace(
         return request.span().totalMicros();
     }
 
+    boolean hasOutcome() {
+        return request.span().status() == Span.Status.COMMITTED
+                || request.span().status() == Span.Status.CANCELLED;
+    }
+
+    /** Returns whether a coordinator has recorded the attempt that gave this request its outcome. */
+    boolean hasDecidingAttempt() {
+        return !attempts.isEmpty()
+                && attempts.getLast().span().status() == request.span().status();
+    }
+
     int getMicros(Stage stage) {
         Step step = steps.get(stage);
         return step == null ? 0 : step.micros();
@@ -71,7 +82,7 @@ record Trace(
     private void addSteps(Map<Long, List<NodeSpan<Span.Participant>>> votesByAttempt) {
         Span.Gateway gateway = request.span();
         addStep(Stage.GATEWAY, gatewayId, gateway.sendCount() == 0 ? gateway.totalMicros() : gateway.firstSendMicros());
-        if (!attempts.isEmpty() && attempts.getLast().span().status() == gateway.status()) {
+        if (hasDecidingAttempt()) {
             addAttemptSteps(
                     attempts.getLast(),
                     votesByAttempt.getOrDefault(attempts.getLast().span().attemptId(), List.of()));

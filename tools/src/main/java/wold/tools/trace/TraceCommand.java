@@ -2,7 +2,6 @@ package wold.tools.trace;
 
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -81,9 +80,7 @@ public final class TraceCommand implements Callable<Integer> {
                     "no gateway has a trace of this token. Its request was refused unread, has not ended, "
                             + "or was displaced by newer ones; `wold transaction describe` shows its outcome");
         }
-        traces.stream()
-                .sorted(Comparator.comparingLong(trace -> -trace.request().ageMillis()))
-                .forEach(printer::printTrace);
+        printer.printToken(traces);
     }
 
     private void printTraffic(AdminClient client, PrintWriter output, TracePrinter printer)

@@ -36,14 +36,27 @@ final class TracePrinter {
         return item.table() + " " + KEY_MAPPER.writeValueAsString(item.key());
     }
 
-    void printTrace(Trace trace) {
+    /** Prints a token's requests, oldest first. Only one of them can have decided it, so the other outcomes are replays. */
+    void printToken(List<Trace> traces) {
+        List<Trace> sorted = traces.stream()
+                .sorted(Comparator.comparingLong(trace -> -trace.request().ageMillis()))
+                .toList();
+        boolean hasOriginal = sorted.stream().anyMatch(Trace::hasDecidingAttempt);
+        for (Trace trace : sorted) {
+            printTrace(trace, trace.hasOutcome() && hasOriginal && !trace.hasDecidingAttempt());
+            hasOriginal |= trace.hasOutcome();
+        }
+    }
+
+    private void printTrace(Trace trace, boolean isReplay) {
         TraceReport.Request request = trace.request();
         output.printf(
                 Locale.ROOT,
                 "%.1f s ago at %s: %s after %.1f ms%n",
                 request.ageMillis() / 1e3,
                 getNodeName(trace.gatewayId()),
-                formatStatus(request.span().status()),
+                (isReplay ? "replayed the outcome " : "")
+                        + formatStatus(request.span().status()),
                 trace.getTotalMicros() / 1e3);
         TraceReport.FailedAction action = request.failedAction();
         if (action != null) {
@@ -73,6 +86,9 @@ final class TracePrinter {
                         getNodeName(attempt.nodeId()),
                         attempt.span().totalMicros() / 1e3,
                         attempt.span().lastVoteShard()));
+        if (isReplay) {
+            return;
+        }
         trace.steps()
                 .forEach((stage, step) -> output.printf(
                         Locale.ROOT,
@@ -83,12 +99,16 @@ final class TracePrinter {
     }
 
     /** For each site of gateways, the mean stages of the middle tenth of the requests, and of the slowest hundredth. */
-    void printSample(List<Trace> traces) {
+    void printSample(List<Trace> sample) {
+        List<Trace> traces = sample.stream()
+                .filter(trace -> trace.request().span().status() != Span.Status.REFUSED)
+                .toList();
         output.printf(
                 Locale.ROOT,
-                "Stages in ms, of %d transactions (one in %d):%n",
+                "Stages in ms, of %d transactions (one in %d), without %d refused ones:%n",
                 traces.size(),
-                SpanRecorder.SAMPLE_INTERVAL);
+                SpanRecorder.SAMPLE_INTERVAL,
+                sample.size() - traces.size());
         if (traces.isEmpty()) {
             return;
         }
@@ -111,7 +131,7 @@ final class TracePrinter {
         }
         printMeans("total", columns, Trace::getTotalMicros);
         output.printf("%nThe slowest of them:%n");
-        sorted.reversed().stream().limit(SLOWEST_TRACE_COUNT).forEach(this::printTrace);
+        sorted.reversed().stream().limit(SLOWEST_TRACE_COUNT).forEach(trace -> printTrace(trace, false));
     }
 
     private void printMeans(String label, List<List<Trace>> columns, ToIntFunction<Trace> getMicros) {

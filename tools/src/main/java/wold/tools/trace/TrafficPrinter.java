@@ -2,6 +2,7 @@ package wold.tools.trace;
 
 import java.io.PrintWriter;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ import java.util.stream.StreamSupport;
 import org.HdrHistogram.Histogram;
 import wold.node.monitoring.Histograms;
 import wold.node.monitoring.TrafficReport;
+import wold.node.monitoring.TrafficReport.BusyPartition;
 import wold.trace.BusyKeys;
 
 /** Prints the latencies between two rounds of reports, and the busiest partitions. Both maps are by node id. */
@@ -55,9 +57,19 @@ record TrafficPrinter(
         output.printf(
                 "The busiest partitions, over %d s:%n%10s  %s%n",
                 BusyKeys.WINDOW_SECONDS, "REQUESTS/S", "TABLE AND KEY");
-        lastReports.values().stream()
-                .flatMap(report -> report.busyPartitions().stream())
-                .sorted(Comparator.comparingDouble(TrafficReport.BusyPartition::requestsPerSecond)
+        // A partition whose leader has moved is in two reports. A key that is not shown has no attributes, and equals
+        // no other.
+        Map<Object, BusyPartition> totals = new HashMap<>();
+        lastReports
+                .values()
+                .forEach(report -> report.busyPartitions()
+                        .forEach(busy -> totals.merge(
+                                busy.partition().key().contains(" = ") ? busy.partition() : new Object(),
+                                busy,
+                                (first, second) -> new BusyPartition(
+                                        first.partition(), first.requestsPerSecond() + second.requestsPerSecond()))));
+        totals.values().stream()
+                .sorted(Comparator.comparingDouble(BusyPartition::requestsPerSecond)
                         .reversed())
                 .limit(PARTITION_COUNT)
                 .forEach(busy -> output.printf(

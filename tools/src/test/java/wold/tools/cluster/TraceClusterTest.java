@@ -66,6 +66,16 @@ class TraceClusterTest {
     }
 
     @Test
+    void labelsAReplay() throws Exception {
+        sendCheck("resent", "attribute_not_exists(id)").requireSuccess();
+        sendCheck("resent", "attribute_not_exists(id)").requireSuccess();
+
+        assertThat(runTrace(adminFile, "resent"))
+                .containsOnlyOnce("at a0: committed after")
+                .containsOnlyOnce("at a0: replayed the outcome committed after");
+    }
+
+    @Test
     void showsKeyAndNodeOfACancellation() {
         assertThat(runTrace(adminFile, "declined"))
                 .contains("action 0: condition_failed on accounts " + PRINTED_KEY + ", in shard ")
