@@ -68,6 +68,17 @@ gives every resend the same key. There is no delay: the window at the first `Pre
 **What stands in the way:** a rejection takes the item's whole pipeline with it, because no evaluation may depend on an entry that a failover can lose. Once a mark outlasts the spacing of the records, as with long periods or peers in different sites, rejections feed each other.
 Only waiting for the mark would remove that, and the default mode promises not to wait.
 
+## Above the limit
+
+Three real nodes and the generator shared four cores of a busy machine, at 3,000 purchases/s for 25 s. Each row is one audited run, so only the counts are reliable.
+
+| `./wold bench` with | the busy merchant's commits/s | its attempts per commit | other purchases within 1 s |
+| --- | --- | --- | --- |
+| `--busy-merchant-rate 1000` | 93.5 | 2.4 | 100% |
+| The same, and `--client stock` | 59.0 | 11.0 | 88% |
+
+The hints protect the other purchases only from clients that follow them. A conflict still costs a `Begin`, the votes and a `Decision`, because the cancellation must be replayed, so stock clients' retries can use up a small cluster.
+
 ## What went wrong
 
 - Peers deadlocked on memory. One's record held the budget of final votes until the other's vote, whose `Prepare` waited for that budget (seeds 5264 and 5359 of the first version). Such an attempt is now abandoned.
