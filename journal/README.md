@@ -110,7 +110,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [replica-cpu](replica-cpu.md): Cheaper checkpoints, and the changes and JVM options that gained nothing.
 - [event-loop](event-loop.md): Paced event loops, and their peer connections.
 - [one-cycle](one-cycle.md): One sync and one frame per link in each cycle, whose period follows one rule.
-- [two-paths](two-paths.md): Periods follow the load, and hot votes get iterations of their own.
+- [two-paths](two-paths.md): Periods followed the load, and hot votes had iterations of their own. One cycle replaced this and the next entry.
 - [loop-period](loop-period.md): The loop period grows while the cores are busy.
 - [transport-cpu](transport-cpu.md): epoll and BoringSSL stay; io_uring, other allocators and faster LZ4 settings gain nothing.
 - [packed-entries](packed-entries.md): Rows and programs travel as differences from recent ones, which takes a purchase from 2,470 to 1,026 bytes between sites.
@@ -139,6 +139,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [checks-of-0.5.0](checks-of-0.5.0.md): The cost of the fixes, the upgrade, and what model testers found in the fixes.
 - [time-breakdown](time-breakdown.md): Latency, CPU time and waits of each site at 100,000/s on one machine, beside their limits.
 - [time-breakdown-of-0.5.0](time-breakdown-of-0.5.0.md): The main job at full size on 80 cores, and on 300 small machines, beside its limits.
+- [time-breakdown-of-0.6.0](time-breakdown-of-0.6.0.md): 48 cores carry the main job at 131 µs, but not through a site's loss.
 - [changed-tests-of-0.5.0](changed-tests-of-0.5.0.md): A second model's reading of every changed test.
 - [promises-of-0.5.0](promises-of-0.5.0.md): The weak or contradictory statements of 0.4.0, and what became of each.
 - [checks-of-0.4.0](checks-of-0.4.0.md): The comparison with 0.3.0, the reproduction scripts, and what independent model testers found.
