@@ -64,7 +64,7 @@ The question for real machines was which threads, machines and leader sites 48 c
 | 3, 3 of six cores, and 3 of four; 4 | 6 million | 99.86% | 96.3% |
 | **The same machines; 5** | 6 million | **99.98%** | **99.93%** |
 
-- **The slowest leader's loops saturate, and no other core can help them.** In the second row, the leaders were 28% idle on average. The slowest was 18% idle, and its loops needed 45% more time per byte sent than the fastest's.
+- **The slowest leader's loops saturate, and no other core can help them.** In the second row, the leaders were 28% idle on average. The slowest was 18% idle, and its loops needed 40% more time per byte sent than the fastest's.
   On six cores, four loops saturated beside two cores that a link thread and the tunnel did not fill. So a link thread now serves five loops, and three nodes per site share their links.
 - Larger machines have fewer links and more local messages. Two of eight cores per site were not tried: they would not share links, and one failure would take half of a site.
 - **Leaders belong in one site while it has capacity.** With a quarter of them in the second site, p50 rose from 129 to 176 ms. With `leader_sites = 2` on the four-core machines, one generator saw 240 ms at 150,000/s,
