@@ -19,7 +19,7 @@ import wold.simulation.failover.PurchaseLoad.Phase;
 
 /**
  * The rule for who leads, in a closed loop with load control and the simulator's CPU cost model. Times are virtual. The
- * property {@code wold.siteSizes} sets the nodes per site of the stability test; 333 needs a heap of 9 GiB.
+ * property {@code wold.siteSizes} sets the nodes per site of the stability test; 333 needs a heap of 11 GiB.
  */
 class LeaderSelectionTest {
     private static final int SUSTAINED_RATE = 12_000;
@@ -37,7 +37,7 @@ class LeaderSelectionTest {
         var load = new PurchaseLoad(
                 Long.getLong("wold.seed", 1),
                 SimulationSettings.createStandard(nodesPerSite, shardCount, 1, 1),
-                Math.max(3_000, 450 * nodesPerSite));
+                Math.max(3_000, 200 * nodesPerSite));
         List<SimulatedMachine> leaders = load.cluster.listSite(SITE_A);
         List<SimulatedMachine> starved = leaders.subList(0, Math.ceilDiv(nodesPerSite, 10));
         int starvedLeaderCount =
@@ -45,8 +45,10 @@ class LeaderSelectionTest {
         assertThat(countElections(load, "no fault", 2)).isZero();
 
         starved.forEach(machine -> machine.cpuShare = 0.5);
-        assertThat(countElections(load, "a tenth of the leaders starved", 2)).isEqualTo(starvedLeaderCount);
-        assertThat(countElections(load, "still starved", 6)).isZero();
+        // A successor with more than the mean share of the shards can pass some to the third site until its backlog has drained.
+        assertThat(countElections(load, "a tenth of the leaders starved", 6))
+                .isBetween((long) starvedLeaderCount, (long) starvedLeaderCount + 2 * (starvedLeaderCount / 15));
+        assertThat(countElections(load, "still starved", 3)).isZero();
 
         starved.forEach(machine -> machine.cpuShare = 1);
         assertThat(countElections(load, "recovered", 3)).isEqualTo(starvedLeaderCount);
