@@ -89,3 +89,14 @@ so only the simulation above isolates the detector's gain. The runs, in order:
   make pauses of 300 ms cause elections, and was not tried.
 - **A resumed node causes errors for 2 to 3 s**, and one that was isolated causes none. Presumably it refuses clients while it reads the backlog in its
   sockets. That guess was wrong: see [node-return.md](node-return.md).
+
+## Stalls in large clusters
+
+On 300 one-core machines without a fault, nodes suspected a live peer 1,526 times in three minutes. In a later run on 60, the suspicions after the start came from three stalls, which up to twelve peers
+noticed at once. Each suspicion ended within 0.2 s, so those nodes were silent for under 450 ms.
+
+A failover saves nothing for so short a stall, and one node of a large site has a small share of the requests. A site's loss needs the short timeout, and looks different: none of its nodes answers.
+So a node of a site of eight or more gets twice the timeout if another node of its site has answered a later ping. A killed process closes its connections, which counts at once.
+
+`LargeSiteSuspicionTest` has no election for stalls of 450 ms, replaces a silent node within 0.8 s, and starts all elections within 0.5 s of the site's loss. **It was not measured on real machines.**
+Sites of four nodes had four to eight suspicions in each of four runs, mostly while the nodes started, and keep the short timeout.
