@@ -50,3 +50,32 @@ Simulated, with one and with four nodes per site. 0.5.0 has long marks, so only 
 
 In each case all leaders were at their preferred node 5 s after the fault. With four nodes per site, 0.5.0 still had 9 elsewhere after the slow iterations.
 The overload with four nodes is the least stable case: each node is then at its limit, and a leader moved twice on average.
+
+## Stability by size
+
+`LeaderSelectionTest.movesEachLeaderOncePerChange` gives a tenth of the leader site's machines half a core for 9 s, restores them, and then slows every machine to 80%. The larger sizes are an opt-in run, of up to 20 minutes:
+
+    ./wold test -pl testing -am -Dtest='LeaderSelectionTest#movesEach*' -Dwold.siteSizes=33,333
+
+| machines | elections: without a fault | in the first 6 s | in the next 3 s | at the recovery | while all are slower |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 0 | 49 | 0 | 49 | 0 |
+| 12 | 0 | 13 | 0 | 13 | 0 |
+| 99 | 0 | 13 | 0 | 13 | 0 |
+| 999 | 0 | **143** | | | |
+
+Up to 99 machines, each leader of a starved node moved once in each direction. **The run with 999 fails the test's limit,** since the starved nodes led only about 105 shards.
+A trace with 300 machines, 4 such extra elections, showed the likely cause: a successor with four shards instead of three needed over 1.5 s for the backlog that came with them, and passed two to the third site for a few seconds.
+
+## The backlog of a failover
+
+A write that could not start within 300 ms is refused, although its client may have time left. A variant let the writes of a burst wait until 300 ms before their clients' timeouts. Simulated loss of the leader site at 6,000/s times a factor,
+in seconds of ordinary traffic, with one and with two nodes per site:
+
+| share of the capacity | now | by deadline |
+| --- | --- | --- |
+| About 75% | 0.056, 0.033 | 0.011, 0.021 |
+| About 87% | 0.22, 0.23 | 0.10, 0.29 |
+| About 97% | 0.50, 0.60 | 0.52, 0.51 |
+
+It helps only where the cost is small already, and [a similar queue](leader-changes.md#a-queue-by-deadline-reverted) was unstable on real nodes. It was committed and reverted, without a run on real nodes.

@@ -1,5 +1,6 @@
 package wold.simulation.failover;
 
+import org.assertj.core.api.SoftAssertions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
@@ -42,20 +43,23 @@ class LeaderSelectionTest {
         List<SimulatedMachine> starved = leaders.subList(0, Math.ceilDiv(nodesPerSite, 10));
         int starvedLeaderCount =
                 starved.stream().mapToInt(PurchaseLoad::countLeaders).sum();
-        assertThat(countElections(load, "no fault", 2)).isZero();
+        // A large run takes minutes, so it reports every period.
+        var softly = new SoftAssertions();
+        softly.assertThat(countElections(load, "no fault", 2)).isZero();
 
         starved.forEach(machine -> machine.cpuShare = 0.5);
         // A successor with more than the mean share of the shards can pass some to the third site until its backlog has drained.
-        assertThat(countElections(load, "a tenth of the leaders starved", 6))
+        softly.assertThat(countElections(load, "a tenth of the leaders starved", 6))
                 .isBetween((long) starvedLeaderCount, (long) starvedLeaderCount + 2 * (starvedLeaderCount / 15));
-        assertThat(countElections(load, "still starved", 3)).isZero();
+        softly.assertThat(countElections(load, "still starved", 3)).isZero();
 
         starved.forEach(machine -> machine.cpuShare = 1);
-        assertThat(countElections(load, "recovered", 3)).isEqualTo(starvedLeaderCount);
-        assertThat(load.countLeaders(SITE_A)).isEqualTo(shardCount + 1);
+        softly.assertThat(countElections(load, "recovered", 3)).isEqualTo(starvedLeaderCount);
+        softly.assertThat(load.countLeaders(SITE_A)).isEqualTo(shardCount + 1);
 
         load.cluster.machines.forEach(machine -> machine.cpuShare = 0.8);
-        assertThat(countElections(load, "all machines slower", 3)).isZero();
+        softly.assertThat(countElections(load, "all machines slower", 3)).isZero();
+        softly.assertAll();
     }
 
     private static long countElections(PurchaseLoad load, String period, int seconds) {
