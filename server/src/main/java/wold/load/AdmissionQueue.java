@@ -64,7 +64,7 @@ public final class AdmissionQueue {
         REFUSE
     }
 
-    private record QueuedWrite(Runnable retry, long costNanos, long arrivalNanos, long remainingNanos) {}
+    private record QueuedWrite(Runnable retry, long costNanos, long arrivalNanos) {}
 
     private final Clock clock;
     private final AdmissionPolicy policy;
@@ -115,13 +115,9 @@ public final class AdmissionQueue {
         return decision;
     }
 
-    /**
-     * Runs {@code retry} once, later. If it calls {@link #admitWrite} again, the decision is START or REFUSE.
-     *
-     * @param remainingNanos the time until the client's timeout
-     */
-    public void addWrite(long costNanos, long remainingNanos, Runnable retry) {
-        writes.add(new QueuedWrite(retry, costNanos, clock.getNanos(), remainingNanos));
+    /** Runs {@code retry} once, later. If it calls {@link #admitWrite} again, the decision is START or REFUSE. */
+    public void addWrite(long costNanos, Runnable retry) {
+        writes.add(new QueuedWrite(retry, costNanos, clock.getNanos()));
         queuedCostNanos += costNanos;
     }
 
@@ -144,7 +140,7 @@ public final class AdmissionQueue {
         if (!writes.isEmpty()) {
             long nowNanos = clock.getNanos();
             while (!writes.isEmpty()
-                    && policy.checkQueuedWrite(nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, getMaxWaitNanos(writes.getFirst()))
+                    && policy.checkQueuedWrite(nowNanos - writes.getFirst().arrivalNanos, queuedCostNanos, maxWaitNanos)
                             != null) {
                 retryWrite(writes.removeFirst(), Decision.REFUSE);
             }
@@ -245,11 +241,6 @@ public final class AdmissionQueue {
     String describeLimits() {
         return "queuedCount=" + writes.size() + ", budgetMicros=" + budgetNanos / 1000 + ", isWindowFull="
                 + isWindowFull() + ", hasCheckpointBacklog=" + hasCheckpointBacklog;
-    }
-
-    /** A burst drains by itself, so its writes wait for as long as they can still finish in time. They need up to {@code maxWaitNanos} for that. */
-    private long getMaxWaitNanos(QueuedWrite write) {
-        return hasBurstCredit() ? Math.max(maxWaitNanos, write.remainingNanos - maxWaitNanos) : maxWaitNanos;
     }
 
     private long estimateDrainNanos() {

@@ -42,8 +42,8 @@ class LoadControlTest {
         assertThat(queue.admitWrite(costNanos)).isEqualTo(AdmissionQueue.Decision.START);
         assertThat(queue.admitWrite(costNanos)).isEqualTo(AdmissionQueue.Decision.WAIT);
 
-        queue.addWrite(costNanos, 0, () -> queue.admitWrite(costNanos));
-        queue.addWrite(costNanos, 0, () -> queue.admitWrite(costNanos));
+        queue.addWrite(costNanos, () -> queue.admitWrite(costNanos));
+        queue.addWrite(costNanos, () -> queue.admitWrite(costNanos));
         queue.finishIteration();
         queue.finishIteration();
         assertThat(queue.getQueuedCount()).isOne();
@@ -195,7 +195,7 @@ class LoadControlTest {
     private void submitWrite(int id, long costNanos) {
         switch (queue.admitWrite(costNanos)) {
             case START -> startedIds.add(id);
-            case WAIT -> queue.addWrite(costNanos, 0, () -> submitWrite(id, costNanos));
+            case WAIT -> queue.addWrite(costNanos, () -> submitWrite(id, costNanos));
             case REFUSE -> refusedIds.add(id);
         }
     }

@@ -328,7 +328,7 @@ public final class TokenRequests {
                         abandonedAttempt == null ? null : abandonedAttempt.attempt());
                 attempt.mayFreeToken = abandonedAttempt == null || abandonedAttempt.leavesTokenFree();
             }
-            case WAIT -> admission.queueWrite(caller, costNanos, () -> resumeSubmit(leader, caller, submit, prediction));
+            case WAIT -> admission.queueWrite(costNanos, () -> resumeSubmit(leader, caller, submit, prediction));
             case REFUSE -> {}
         }
     }

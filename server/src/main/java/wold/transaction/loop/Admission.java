@@ -1,6 +1,5 @@
 package wold.transaction.loop;
 
-import java.util.concurrent.TimeUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,10 +97,10 @@ public final class Admission {
     }
 
     /** Runs {@code retry} when the write's wait ends. It must handle the request again, since the state has changed. */
-    public void queueWrite(Caller caller, long costNanos, Runnable retry) {
+    public void queueWrite(long costNanos, Runnable retry) {
         long byteCount = AdmissionQueue.estimateRetainedBytes(costNanos);
         memory.getQueuedWriteBudget().addBytes(byteCount);
-        queue.addWrite(costNanos, TimeUnit.MILLISECONDS.toNanos(settings.get().clientTimeoutMillis() - getAgeMillis(caller)), () -> {
+        queue.addWrite(costNanos, () -> {
             memory.getQueuedWriteBudget().addBytes(-byteCount);
             retry.run();
         });
@@ -265,11 +264,9 @@ public final class Admission {
     }
 
     private @Nullable Refusal checkQueueEntry(Caller caller) {
-        return policy.checkQueueEntry(getAgeMillis(caller), settings.get().clientTimeoutMillis());
-    }
-
-    private long getAgeMillis(Caller caller) {
-        return timers.getNowMillis() - caller.deadlineMillis() + settings.get().requestTimeoutMillis();
+        long arrivalMillis = caller.deadlineMillis() - settings.get().requestTimeoutMillis();
+        return policy.checkQueueEntry(
+                timers.getNowMillis() - arrivalMillis, settings.get().clientTimeoutMillis());
     }
 
     private @Nullable Refusal checkQueueMemory(long costNanos) {

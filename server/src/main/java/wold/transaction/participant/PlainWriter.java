@@ -404,7 +404,7 @@ public final class PlainWriter {
         long costNanos = AdmissionQueue.estimateCostNanos(1, write.operation().program().length);
         AdmissionQueue.Decision decision = admission.admitWrite(caller, costNanos);
         if (decision == AdmissionQueue.Decision.WAIT) {
-            admission.queueWrite(caller, costNanos, () -> resumeWrite(leader, caller, write));
+            admission.queueWrite(costNanos, () -> resumeWrite(leader, caller, write));
         }
         return decision == AdmissionQueue.Decision.START;
     }
