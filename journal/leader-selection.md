@@ -78,4 +78,4 @@ in seconds of ordinary traffic, with one and with two nodes per site:
 | About 87% | 0.22, 0.23 | 0.10, 0.29 |
 | About 97% | 0.50, 0.60 | 0.52, 0.51 |
 
-It helps only where the cost is small already, and [a similar queue](leader-changes.md#a-queue-by-deadline-reverted) was unstable on real nodes. It was committed and reverted, without a run on real nodes.
+It helps only where the cost is small already, and [a similar queue](leader-changes.md#a-queue-by-deadline-reverted) was unstable on real nodes. The commit "Let a burst's writes wait until their clients' deadlines" has it, and was reverted without a run on real nodes.

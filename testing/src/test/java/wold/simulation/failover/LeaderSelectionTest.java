@@ -1,6 +1,5 @@
 package wold.simulation.failover;
 
-import org.assertj.core.api.SoftAssertions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wold.simulation.Scenario.SITE_A;
 import static wold.simulation.Scenario.SITE_B;
@@ -10,6 +9,7 @@ import static wold.simulation.Scheduler.SECOND;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -48,7 +48,8 @@ class LeaderSelectionTest {
         softly.assertThat(countElections(load, "no fault", 2)).isZero();
 
         starved.forEach(machine -> machine.cpuShare = 0.5);
-        // A successor with more than the mean share of the shards can pass some to the third site until its backlog has drained.
+        // A successor with more than the mean share of the shards can pass some to the third site until its backlog has
+        // drained.
         softly.assertThat(countElections(load, "a tenth of the leaders starved", 6))
                 .isBetween((long) starvedLeaderCount, (long) starvedLeaderCount + 2 * (starvedLeaderCount / 15));
         softly.assertThat(countElections(load, "still starved", 3)).isZero();
