@@ -51,7 +51,7 @@ class LeaderSelectionTest {
         // A successor with more than the mean share of the shards can pass some to the third site until its backlog has
         // drained.
         softly.assertThat(countElections(load, "a tenth of the leaders starved", 6))
-                .isBetween((long) starvedLeaderCount, (long) starvedLeaderCount + 2 * (starvedLeaderCount / 15));
+                .isBetween((long) starvedLeaderCount, starvedLeaderCount + 2L * (starvedLeaderCount / 15));
         softly.assertThat(countElections(load, "still starved", 3)).isZero();
 
         starved.forEach(machine -> machine.cpuShare = 1);
