@@ -47,3 +47,41 @@ The SDK repeats a conditional write whose response is lost, and that retry fails
 
 The archiver used `TransactionReader`, which sorts all records into transactions under one monitor. The merge of a restore needs no order, only that a checkpoint has exactly the records of its interval.
 `IntervalReader` delivers each page on the thread that fetched it, which also compresses it.
+
+A backlog of 2,000,392 records in 120 shards, read by `backup --continuous` from a copy of one archive, in alternation. The command and three nodes shared three cores of a busy machine, so only CPU time is meaningful.
+
+| archiver | its CPU, s | of that, the JIT compilers | its main thread | bytes per record |
+| --- | --- | --- | --- | --- |
+| aca76f2c | 23.9, 24.7, 24.8 | 5.8 to 6.1 | 4.6 to 4.7 | 73 |
+| `IntervalReader` | 17.2, 18.5, 17.3 | 4.0 to 4.8 | 1.2 to 1.3, mostly the start | 77 |
+| Also without each record's id and sequence number | 19.4, 21.2, 17.2 | | | 63 |
+
+The last change was expected to save CPU too, and saves none. Without the compilers, a record costs about 6.5 µs, and 3 µs at the nodes of the site. The only shared thread left is the HTTP client's, with at most 1.1 µs.
+So 450,000 records/s, which is 150,000 purchases, need three cores and half of that thread. **That is an extrapolation; the lag at that rate is not measured.** Several runners were therefore not built.
+They would each copy some shards of an interval, which the index allows already: it lists any files for a checkpoint.
+
+## The start of a runner
+
+The archiver read every index twice to learn each table's first restorable time. A month has two million checkpoints, which each takeover would have added to its lag. A period's header now has those times, so a start reads
+from the last base on. The cost is that a damaged older period shortens the reported window only after the next base, when all periods are read.
+
+## Checks
+
+All on one machine, with SeaweedFS 4.18.
+
+| check | result |
+| --- | --- |
+| The runner's node killed and its disk deleted, at 500 purchases/s | All 37,570 on time. The lag peaked at 17 s, and the window had no gap. Restores from the bucket into a new cluster, of `latest` and of 4 s after the kill, passed the audit; `latest` equalled a final backup |
+| The node and its runner paused for 24 s; the next runner's site cut off | Sampled lag at most 17 and 15 s, and no gap |
+| The runner killed during a restore of 250,000 items | Its successor completed it |
+| OpenTofu 1.11.5 with provider 6.46.0 | `point_in_time_recovery` applies, has no drift, and turns off |
+| Parity Suite 4.1.0, its 65 tests of backups, exports and imports, with `--skip-token-wait` | 64 pass. The other expects the latest restorable time to stand still for five minutes |
+
+The first run of that suite failed four more, because the first restorable time had milliseconds. Clients that send whole seconds could not have named it.
+
+## Limits
+
+- A takeover starts an incomplete base again, and a catch-up is one checkpoint, which a failure repeats.
+- A restore to a time merges on one machine, and reads every index and the changes of all tables.
+- A killed runner's work directory stays until its node next starts one.
+- `CreateBackup` takes its snapshot when its turn comes, not when it is called. With an archive, it could be cut at the time of the call.

@@ -108,8 +108,9 @@ record ArchiveDescription(JsonNode json) {
     }
 
     /** Valid for a period whose earlier writes had all committed before this description. */
-    Period.Header createPeriodHeader(Period.@Nullable Signing signing) {
-        return new Period.Header(getStreamArn(), json.path("NextTableNumber").asInt(), signing);
+    Period.Header createPeriodHeader(Period.@Nullable Signing signing, TableWindows windows) {
+        return new Period.Header(
+                getStreamArn(), json.path("NextTableNumber").asInt(), signing, windows.getEarliestMillisByTableId());
     }
 
     /** Returns a mutable request of UpdateArchive for the described stream. */

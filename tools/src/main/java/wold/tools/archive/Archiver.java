@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import wold.client.stream.IntervalReader;
-import wold.client.stream.StreamRecord;
 import wold.tools.backup.BackupOptions;
 import wold.tools.backup.ClusterClient;
 import wold.tools.backup.DataFile;
@@ -209,7 +208,7 @@ public final class Archiver {
         reportedTimestamp = start.getArchivedTimestamp();
         // archiveChanges detects a refusal.
         var _ = reportProgress(start, startTimestamp, first, new TableWindows());
-        return createPeriod(number, start, first, false);
+        return createPeriod(number, start, first, new TableWindows(), false);
     }
 
     /**
@@ -217,14 +216,18 @@ public final class Archiver {
      * create a period after one of its successor.
      */
     private Period createPeriod(
-            int number, ArchiveDescription description, Checkpoint first, boolean continuesUnsignedPeriod) {
+            int number,
+            ArchiveDescription description,
+            Checkpoint first,
+            TableWindows windows,
+            boolean continuesUnsignedPeriod) {
         if (!archive.cipher().signsManifests()) {
-            return archive.createPeriod(number, description.createPeriodHeader(null), first);
+            return archive.createPeriod(number, description.createPeriodHeader(null, windows), first);
         }
         ArchiveHead.initializeHead(archive);
         return archive.createPeriod(
                 number,
-                description.createPeriodHeader(new Period.Signing(first.timestamp(), continuesUnsignedPeriod)),
+                description.createPeriodHeader(new Period.Signing(first.timestamp(), continuesUnsignedPeriod), windows),
                 first);
     }
 
@@ -257,7 +260,7 @@ public final class Archiver {
                 if (!current.hasHistory(archiveId, streamArn, reportedTimestamp)) {
                     return;
                 }
-                period = createPeriod(number, current, last, !period.isSigned());
+                period = createPeriod(number, current, last, windows, !period.isSigned());
                 first = last;
             }
             baseWriter.requireProgress(windows.hasBase());
@@ -294,6 +297,7 @@ public final class Archiver {
             stallDetector.recordCheckpoint();
             baseWriter.completeBase(period, last);
             windows.addCheckpoint(last, period.readBaseEnd());
+            baseWriter.takeWindowStartMillis().ifPresent(windows::limitEarliestMillis);
             if (period.isSigned() && windows.hasBase()) {
                 new ArchiveHead(period.getNumber(), last.timestamp()).writeHead(archive);
             }
@@ -317,8 +321,9 @@ public final class Archiver {
                 new ChangeWriter(period, startTimestamp, period.getWritingCipher(), lock.createNameSuffix())) {
             boolean isComplete = reader.readThrough(
                     endTimestamp,
-                    records -> writer.addLines(
-                            records.stream().map(StreamRecord::getJson).toList()),
+                    records -> writer.addLines(records.stream()
+                            .map(record -> ChangeFile.createLine(record.getJson()))
+                            .toList()),
                     (readTimestamp, isReadingBacklog) -> {
                         stallDetector.checkPosition(readTimestamp, isReadingBacklog);
                         if (readTimestamp > reportedTimestamp

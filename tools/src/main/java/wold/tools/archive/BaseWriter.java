@@ -3,6 +3,8 @@ package wold.tools.archive;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ final class BaseWriter implements AutoCloseable {
 
     /** The last failure of the running task, once all of {@link #MAX_ATTEMPT_COUNT} attempts have failed or an error has ended it. */
     private volatile @Nullable CommandException lastingFailure;
+
+    /** The start of the last window without a gap, if the last reading of all periods has found a damaged one. */
+    private final AtomicReference<@Nullable Long> windowStartMillis = new AtomicReference<>();
 
     BaseWriter(
             ArchiveOptions options,
@@ -93,6 +98,10 @@ final class BaseWriter implements AutoCloseable {
                 || last.requireTables().entrySet().stream()
                         .anyMatch(table ->
                                 !RestoreTables.isInternal(table.getValue()) && !base.coversTable(table.getKey()));
+    }
+
+    Optional<Long> takeWindowStartMillis() {
+        return Optional.ofNullable(windowStartMillis.getAndSet(null));
     }
 
     /** Cancels the current base. Another one can follow. */
@@ -174,8 +183,15 @@ final class BaseWriter implements AutoCloseable {
     }
 
     private void deleteExpiredPeriods() throws IOException {
-        Coverage.readCoverage(archive)
-                .findOldestRequiredPeriod(options.retention)
+        Coverage coverage = Coverage.readCoverage(archive);
+        coverage.damageByPeriod()
+                .values()
+                .forEach(damage -> log.printf("The times of a period are lost: %s%n", damage)
+                        .flush());
+        if (!coverage.damageByPeriod().isEmpty() && !coverage.spans().isEmpty()) {
+            windowStartMillis.set(coverage.listWindows().getLast().startMillis());
+        }
+        coverage.findOldestRequiredPeriod(options.retention)
                 .ifPresent(oldest -> archive.deletePeriodsBefore(oldest.getNumber()));
     }
 }

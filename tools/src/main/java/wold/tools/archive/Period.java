@@ -54,11 +54,19 @@ record Period(
      * @param streamArn names the cluster's stream of all tables
      * @param nextTableNumber the tables from it on have no write before the period
      * @param signing null in a period without signatures
+     * @param earliestMillisByTableId the {@link TableWindows} at its start; null before release 0.6.0
      */
     record Header(
             String streamArn,
             int nextTableNumber,
-            @JsonSetter(nulls = Nulls.SET) @Nullable Signing signing) {}
+            @JsonSetter(nulls = Nulls.SET) @Nullable Signing signing,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET) @Nullable
+            Map<String, Long> earliestMillisByTableId) {
+        Header(String streamArn, int nextTableNumber, @Nullable Signing signing) {
+            this(streamArn, nextTableNumber, signing, null);
+        }
+    }
 
     /** {@code startTimestamp} is that of the first checkpoint. */
     record Signing(long startTimestamp, boolean continuesUnsignedPeriod) {}

@@ -96,6 +96,9 @@ public final class ClusterDirectory {
         if (Files.notExists(path.resolve(MasterKeyFile.NAME))) {
             MasterKeyFile.addKey(path.resolve(MasterKeyFile.NAME));
         }
+        if (isCopiedToHosts && Files.notExists(path.resolve(MasterKeyFile.BACKUP_NAME))) {
+            MasterKeyFile.addKey(path.resolve(MasterKeyFile.BACKUP_NAME));
+        }
         String clusterId = UUID.randomUUID().toString();
         String encryptedSecret = isCopiedToHosts
                 ? EncryptedSecrets.encryptSecret(

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import wold.crypto.MasterKey;
 import wold.node.config.MasterKeySource;
@@ -11,6 +12,9 @@ import wold.node.config.MasterKeySource;
 /** Creates and distributes files of master keys. A cluster from before release 0.4.0 has none until its operator adds one. */
 public final class MasterKeyFile {
     static final String NAME = "master.key";
+
+    /** The keys of the backups that the cluster runs itself. */
+    public static final String BACKUP_NAME = "backup.key";
 
     private MasterKeyFile() {}
 
@@ -45,8 +49,11 @@ public final class MasterKeyFile {
 
     /** Replaces an earlier copy, which would otherwise undo a rotation when it is copied to its host. */
     static void copyToHost(ClusterDirectory directory, Path hostDirectory) {
-        Path file = directory.getPath().resolve(NAME);
-        Path copy = hostDirectory.resolve(NAME);
+        List.of(NAME, BACKUP_NAME)
+                .forEach(name -> copyFile(directory.getPath().resolve(name), hostDirectory.resolve(name)));
+    }
+
+    private static void copyFile(Path file, Path copy) {
         if (Files.exists(file)
                 && (!Files.exists(copy) || !PrivateFiles.readText(copy).equals(PrivateFiles.readText(file)))) {
             PrivateFiles.writeText(copy, PrivateFiles.readText(file));

@@ -34,7 +34,6 @@ import wold.tools.location.Locations;
 
 /** What the tasks of one runner share. Any thread may use it. */
 final class RunnerContext {
-    static final String KEY_FILE = "backup.key";
     static final String KEY_COMMAND_FILE = "backup-key-command";
 
     /** A successor waits this long for the snapshot of a runner that has died. */
@@ -174,7 +173,7 @@ final class RunnerContext {
 
     /** A key that one machine of several has created would be lost with it. */
     private synchronized Path ensureKeyFile() {
-        var file = new FileLocation(configDirectory.resolve(KEY_FILE));
+        var file = new FileLocation(configDirectory.resolve(MasterKeyFile.BACKUP_NAME));
         if (!file.exists() && start.isOneMachine()) {
             MasterKey key = MasterKey.generateKey(new SecureRandom());
             file.writeNewFile(MasterKeyFile.formatKey(key).getBytes(StandardCharsets.UTF_8));

@@ -227,6 +227,39 @@ class ArchiveTest {
                 .isEmpty();
     }
 
+    /** The table is restorable from 10 s on. The base of the second period ends at 25 s, and the third has none yet. */
+    @Test
+    void continuesTheWindowsOfAPeriodWithoutReadingEarlierOnes() throws IOException {
+        var archive = new ArchiveDirectory(new FileLocation(directory));
+        Map<Integer, TableSchema> tables = Map.of(2, createSchema("orders", "o", false));
+        Files.writeString(getPath(createPeriod("a", 0, 10, 20).path()).resolve("index"), "never read\n");
+        var header = new Period.Header("a", 3, null, Map.of("o", 10_000L));
+        Period second = archive.createPeriod(2, header, createCheckpoint(20, 0, tables));
+        appendCheckpoint(second, createCheckpoint(30, 0, tables));
+        second.writeBaseEnd(new Period.BaseEnd(25_000_000, 25_000, Map.of(2, "orders"), 3, null, null));
+        archive.createPeriod(3, header, createCheckpoint(30, 0, tables));
+
+        TableWindows windows = TableWindows.readWindows(archive, damage -> {
+            throw new AssertionError(damage);
+        });
+        assertThat(windows.hasBase()).isTrue();
+        assertThat(windows.getEarliestMillisByTableId()).isEqualTo(Map.of("o", 10_000L));
+        windows.limitEarliestMillis(25_000);
+        assertThat(windows.getEarliestMillisByTableId()).isEqualTo(Map.of("o", 25_000L));
+    }
+
+    @Test
+    void storesAChangeWithoutItsIdAndSequenceNumber() {
+        String rest = "\"TableNumber\":6,\"Millis\":7,\"Item\":{\"TableNumber\":{\"S\":\"é},\"}}}";
+        String record =
+                "{\"transaction\":{\"Id\":\"4-1-2\",\"CommitTimestamp\":\"5\"},\"dynamodb\":{\"SequenceNumber\":\"10\"},"
+                        + rest;
+
+        assertThat(ChangeFile.createLine(record.getBytes(StandardCharsets.UTF_8)))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("{\"transaction\":{\"CommitTimestamp\":\"5\"}," + rest);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void writesEachChangeOnceToAtMostOneFileForEachThread(int threadCount) throws IOException {
