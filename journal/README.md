@@ -136,6 +136,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 
 ## Runs and checks
 
+- [checks-of-0.6.0](checks-of-0.6.0.md): A model tester's recorded histories of hot items under faults, with splits, indexes, streams, restores and keys.
 - [checks-of-0.5.0](checks-of-0.5.0.md): The cost of the fixes, the upgrade, and what model testers found in the fixes.
 - [time-breakdown](time-breakdown.md): Latency, CPU time and waits of each site at 100,000/s on one machine, beside their limits.
 - [time-breakdown-of-0.5.0](time-breakdown-of-0.5.0.md): The main job at full size on 80 cores, and on 300 small machines, beside its limits.
