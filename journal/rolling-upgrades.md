@@ -35,3 +35,8 @@ A node cannot tell a stop of all nodes from a mistaken rolling upgrade, so it st
 Each node read `leader_sites`, `replacement_delay_seconds` and `client_timeout_millis` from its own file, so a new controller could change the cluster's behavior.
 The map now stores them by name, so that a release preserves the settings of the next one. A replica of the metadata group supplies the first values from its file. It waits until
 a map is stored, because a stored map ends the bootstrap. Following the files whenever all agree was rejected: it would give one value two sources.
+
+## A failover between 0.5.0 and 0.6.0
+
+With b0 on 0.5.0 and c0 on 0.6.0, killing the leader at 300 purchases/s failed 865, 274 and 264 purchases, against 6 and 10 among nodes of 0.5.0. The three nodes shared three cores of a machine with a load
+average of 40 to 90. On seven quieter cores, alternating at 0e72e737, it failed 0 and 1, against 0. So the difference needs starved nodes, and its cause is unknown.
