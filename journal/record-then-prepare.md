@@ -79,6 +79,30 @@ Three real nodes and the generator shared four cores of a busy machine, at 3,000
 
 The hints protect the other purchases only from clients that follow them. A conflict still costs a `Begin`, the votes and a `Decision`, because the cancellation must be replayed, so stock clients' retries can use up a small cluster.
 
+## On real processes
+
+`experiments/hot-purchases/run.sh` ran 0.5.0 and commit 4dfaaae1 in turn, three times each, on an otherwise idle 32-core machine. Each case had three one-loop nodes and a generator on five cores, at 5,000/s with ten hot merchants.
+A figure covers 20 s, or 45 s with a busy merchant. Those without the leader site start 5 s after its loss. All 36 audits passed. The cells are the percent within 1 s, with the range of the three runs.
+
+| purchases | 0.5.0 | records | target |
+| --- | --- | --- | --- |
+| Hot, no fault | 100 | 100 | 99.9 |
+| Hot, without the leader site | 96.5 to 98.5 | 100 | 98 |
+| Hot, `far` | 96.7 to 97.9 | 100 | 99 |
+| Hot, `far` without the leader site | 40.1 to 40.5 | 95.6 to 99.9 | |
+| Hot, `single-table` | 100 | 100 | 99 |
+| Hot, `single-table` without the leader site | 89.1 to 93.7 | 99.0 to 100 | 95 |
+| One merchant at 40/s | 24.7 to 28.4 | 100 | 95 |
+| All others, beside one merchant at 1,000/s | 99.99 | 100 | 99.9 |
+| The same with stock clients | 93.2 to 95.0 | **96.8 to 97.4** | 99.9 |
+| Commits/s of that merchant; with stock clients | 23; 21 | 90; 71 to 84 | 50 |
+
+Stock clients miss the target. They ignore the hints, so the busy merchant's commits took 11 to 13 attempts each, and its other purchases are retried for 5 s. The run does not show whether the leader or the generator was saturated first.
+
+Without a fault, the median of all purchases rose from 46 ms to about 70 ms. Only 2% of them have a record, so another change between the two commits probably caused that; it was not isolated. Beside the merchant at 40/s, the hot purchases' median rose from 65 to 180 ms.
+
+The load is far below the main job's, at which 0.5.0 had 55% without the leader site.
+
 ## What went wrong
 
 - Peers deadlocked on memory. One's record held the budget of final votes until the other's vote, whose `Prepare` waited for that budget (seeds 5264 and 5359 of the first version). Such an attempt is now abandoned.

@@ -188,6 +188,7 @@ public final class Voter {
 
         if (task.prepare.hasPeers() && !admission.hasFinalVoteMemory()) {
             // The records of its peers may hold that memory until this vote.
+            leader.observer.onPrepareDelayed(task.prepare.attempt());
             castAbandoningVote(task);
             return;
         }

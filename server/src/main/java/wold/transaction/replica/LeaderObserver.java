@@ -23,6 +23,6 @@ public interface LeaderObserver {
     /** The committed record at {@code index} waits for a reader. */
     default void onRecordPostponed(long index) {}
 
-    /** The Prepare of {@code attempt} waits for a reader or a disk read, or has met a holder whose client may have its outcome already. */
+    /** The Prepare of {@code attempt} lacks memory, waits for a reader or a disk read, or has met a holder whose client may have its outcome already. */
     default void onPrepareDelayed(Position attempt) {}
 }
