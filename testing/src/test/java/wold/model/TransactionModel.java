@@ -41,7 +41,8 @@ public class TransactionModel {
     static final int MAX_CLOCK_SKEW = 8;
     static final int MAX_SCHEDULE_STEPS = 160;
     static final int MAX_SETUP_STEPS = 40;
-    static final int MAX_QUIESCENCE_ROUNDS = 12;
+    static final int MAX_QUIESCENCE_ROUNDS = 6;
+    static final int MAX_QUIESCENCE_ROUNDS_WITH_RECORDS = 12;
     static final int MAX_FRONTIER_SIZE = 6_000_000;
 
     enum Rule {
@@ -1669,14 +1670,15 @@ public class TransactionModel {
                         || message instanceof CommittedPosition
                         || message instanceof ClientReply) state.sendMessage(message);
             }
-            for (int round = 0; round < MAX_QUIESCENCE_ROUNDS; round++) {
+            int maxRoundCount = bounds.hotShards == 0 ? MAX_QUIESCENCE_ROUNDS : MAX_QUIESCENCE_ROUNDS_WITH_RECORDS;
+            for (int round = 0; round < maxRoundCount; round++) {
                 state.commitAllEntries();
                 if (state.isQuiescent()) return;
                 state.runRetransmissionRound();
             }
             throw new InvariantViolation(
                     "no quiescence after %d rounds: %s, %s, %s",
-                    MAX_QUIESCENCE_ROUNDS,
+                    maxRoundCount,
                     state.getCommittedState(0).attempts,
                     state.getCommittedState(1),
                     state.getCommittedState(2));

@@ -39,12 +39,14 @@ class ContentionTrackerTest {
         planRetries(2, 40);
         assertThat(tracker.findHotItem(KEY)).isNull();
         planRetries(1, 40);
+        assertThat(tracker.listContendedKeys()).singleElement().matches(key -> key.conflictCount() == 3);
         advanceMillis(9_000);
         tracker.recordAvoidedConflict(Objects.requireNonNull(tracker.findHotItem(KEY)));
         advanceMillis(9_000);
         assertThat(tracker.findHotItem(KEY)).isNotNull();
         advanceMillis(3_000);
         assertThat(tracker.findHotItem(KEY)).isNull();
+        assertThat(tracker.listContendedKeys()).isEmpty();
     }
 
     private List<Integer> planRetries(int count, int minDelayMillis) {

@@ -119,6 +119,16 @@ class LeaderSelectionTest {
     }
 
     @Test
+    void holdsAtMostOneElectionPerLeaderInAGeneralOverload() {
+        var load = new OpenLoad(2, 2);
+        int leaderCount = load.cluster.machines.stream().mapToInt(PurchaseLoad::countLeaders).sum();
+        long previousCount = PurchaseLoad.countElections(load.cluster);
+
+        assertThat(load.runPhase(1.5 * SUSTAINED_RATE, 5 * SECOND).refusalCount).isPositive();
+        assertThat(PurchaseLoad.countElections(load.cluster) - previousCount).isLessThanOrEqualTo(leaderCount);
+    }
+
+    @Test
     void nothingOutlastsAnOverload() {
         var load = new PurchaseLoad(1, 2, 3_000);
         Phase before = load.runPhase(2 * SECOND);

@@ -124,6 +124,10 @@ final class PurchaseLoad {
 
     /** Returns the elections of the running processes. */
     long countElections() {
+        return countElections(cluster);
+    }
+
+    static long countElections(SimulatedCluster cluster) {
         return cluster.listMachines(SimulatedMachine::isRunning).stream()
                 .flatMap(machine -> machine.getProcess().loops.stream())
                 .mapToLong(loop -> loop.getNodeLoop().getRaft().getStatistics().electionCount())

@@ -133,6 +133,25 @@ class SlowNodeTest {
         assertThat(hasFirstLeaderLostAll()).isTrue();
     }
 
+    /** In 320 s, a backoff of 32 s lets each leader enter and leave each of the two sites ten times. */
+    @Test
+    void backoffLimitsTheExchangesBetweenTwoSitesThatAreSlowOnlyWhileTheyLead() {
+        scheduler.runFor(5 * SECOND);
+        slowLeadersOutsideSiteC(60 * SECOND);
+        long electionCount = scenario.countElections();
+
+        slowLeadersOutsideSiteC(320 * SECOND);
+
+        assertThat(scenario.countElections() - electionCount).isBetween(1L, 10L * 2 * 2 * GROUP_COUNT);
+    }
+
+    private void slowLeadersOutsideSiteC(long durationNanos) {
+        for (long endNanos = scheduler.getNanos() + durationNanos; scheduler.getNanos() < endNanos; ) {
+            cluster.machines.forEach(machine -> machine.maxIterationNanos = machine.site != SITE_C && PurchaseLoad.countLeaders(machine) > 0 ? 150 * MILLISECOND : 0);
+            scheduler.runFor(100 * MILLISECOND);
+        }
+    }
+
     private void slowFirstLeaderUntilItsLeadersLeave() {
         firstLeader.maxIterationNanos = 150 * MILLISECOND;
         scheduler.runUntil(8 * SECOND, this::hasFirstLeaderLostAll, () -> "the slow node still leads");

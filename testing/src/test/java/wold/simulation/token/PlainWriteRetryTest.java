@@ -25,8 +25,8 @@ class PlainWriteRetryTest {
     private boolean checking = true;
 
     @ParameterizedTest
-    @CsvSource({"EXCLUSIVE, 50", "PIPELINED, 50"})
-    void appliesRejectedWritesAtTheirRetryHints(ConflictMode mode, int checksPerSecond) {
+    @CsvSource({"EXCLUSIVE, 10, 5", "EXCLUSIVE, 50, 25", "PIPELINED, 50, 25"})
+    void appliesRejectedWritesAtTheirRetryHints(ConflictMode mode, int checksPerSecond, int minRejectedPercent) {
         String key = mode == ConflictMode.PIPELINED
                 ? scenario.createKey(scenario.createPipelinedTable(), REMOTE_SHARD)
                 : scenario.createKey(REMOTE_SHARD);
@@ -47,7 +47,7 @@ class PlainWriteRetryTest {
         }
         checking = false;
 
-        assertThat(rejectedCount).isGreaterThan(WRITE_COUNT / 4);
+        assertThat(rejectedCount).isGreaterThan(WRITE_COUNT * minRejectedPercent / 100);
 
         assertThat((double) retryCount / rejectedCount).isLessThan(1.7);
         scenario.finishScenario();
