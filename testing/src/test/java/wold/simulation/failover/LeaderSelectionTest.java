@@ -48,11 +48,13 @@ class LeaderSelectionTest {
         softly.assertThat(countElections(load, "no fault", 2)).isZero();
 
         starved.forEach(machine -> machine.cpuShare = 0.5);
-        // A successor with more than the mean share of the shards can pass some to the third site until its backlog has
-        // drained.
-        softly.assertThat(countElections(load, "a tenth of the leaders starved", 6))
-                .isBetween((long) starvedLeaderCount, starvedLeaderCount + 2L * (starvedLeaderCount / 15));
-        softly.assertThat(countElections(load, "still starved", 3)).isZero();
+        // In a large site, a successor with more than the mean share of the shards can pass some to the third site
+        // until its backlog has drained.
+        boolean isLarge = nodesPerSite > 4;
+        long maxExtraCount = isLarge ? 2L * (starvedLeaderCount / 15) : 0;
+        softly.assertThat(countElections(load, "a tenth of the leaders starved", isLarge ? 6 : 2))
+                .isBetween((long) starvedLeaderCount, starvedLeaderCount + maxExtraCount);
+        softly.assertThat(countElections(load, "still starved", isLarge ? 3 : 7)).isZero();
 
         starved.forEach(machine -> machine.cpuShare = 1);
         softly.assertThat(countElections(load, "recovered", 3)).isEqualTo(starvedLeaderCount);
