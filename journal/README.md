@@ -142,6 +142,7 @@ Each entry has one decision's problem, options, measurements and wrong guesses. 
 - [time-breakdown-of-0.5.0](time-breakdown-of-0.5.0.md): The main job at full size on 80 cores, and on 300 small machines, beside its limits.
 - [time-breakdown-of-0.6.0](time-breakdown-of-0.6.0.md): 48 cores carry the main job at 131 µs, but not through a site's loss.
 - [changed-tests-of-0.5.0](changed-tests-of-0.5.0.md): A second model's reading of every changed test.
+- [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md): The same for 0.6.0, with the tests that are still weaker.
 - [promises-of-0.5.0](promises-of-0.5.0.md): The weak or contradictory statements of 0.4.0, and what became of each.
 - [checks-of-0.4.0](checks-of-0.4.0.md): The comparison with 0.3.0, the reproduction scripts, and what independent model testers found.
 - [stream-and-rights-checks](stream-and-rights-checks.md): A model tester's checks of streams under faults, limited keys and the access log.

@@ -39,7 +39,8 @@ class DelayedClaimTest extends OutageFixture {
     }
 
     /** Returns the last message of {@code messageType} that the lost disk has sent to {@code receiverId}. Node 1 leads at first. */
-    private TestCluster.Envelope rebuildNodeAndStartOutage(int rebuiltId, int receiverId, int crashedId, int messageType) {
+    private TestCluster.Envelope rebuildNodeAndStartOutage(
+            int rebuiltId, int receiverId, int crashedId, int messageType) {
         List<TestCluster.Envelope> messages = new ArrayList<>();
         cluster.isLost = envelope -> envelope.senderId() == rebuiltId
                 && (envelope.type() != messageType || envelope.targetId() != receiverId || messages.add(envelope));

@@ -54,7 +54,8 @@ class LeaderSelectionTest {
         long maxExtraCount = isLarge ? 2L * (starvedLeaderCount / 15) : 0;
         softly.assertThat(countElections(load, "a tenth of the leaders starved", isLarge ? 6 : 2))
                 .isBetween((long) starvedLeaderCount, starvedLeaderCount + maxExtraCount);
-        softly.assertThat(countElections(load, "still starved", isLarge ? 3 : 7)).isZero();
+        softly.assertThat(countElections(load, "still starved", isLarge ? 3 : 7))
+                .isZero();
 
         starved.forEach(machine -> machine.cpuShare = 1);
         softly.assertThat(countElections(load, "recovered", 3)).isEqualTo(starvedLeaderCount);
@@ -123,7 +124,9 @@ class LeaderSelectionTest {
     @Test
     void holdsAtMostOneElectionPerLeaderInAGeneralOverload() {
         var load = new OpenLoad(2, 2);
-        int leaderCount = load.cluster.machines.stream().mapToInt(PurchaseLoad::countLeaders).sum();
+        int leaderCount = load.cluster.machines.stream()
+                .mapToInt(PurchaseLoad::countLeaders)
+                .sum();
         long previousCount = PurchaseLoad.countElections(load.cluster);
 
         assertThat(load.runPhase(1.5 * SUSTAINED_RATE, 5 * SECOND).refusalCount).isPositive();

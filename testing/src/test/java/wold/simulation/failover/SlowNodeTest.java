@@ -147,7 +147,8 @@ class SlowNodeTest {
 
     private void slowLeadersOutsideSiteC(long durationNanos) {
         for (long endNanos = scheduler.getNanos() + durationNanos; scheduler.getNanos() < endNanos; ) {
-            cluster.machines.forEach(machine -> machine.maxIterationNanos = machine.site != SITE_C && PurchaseLoad.countLeaders(machine) > 0 ? 150 * MILLISECOND : 0);
+            cluster.machines.forEach(machine -> machine.maxIterationNanos =
+                    machine.site != SITE_C && PurchaseLoad.countLeaders(machine) > 0 ? 150 * MILLISECOND : 0);
             scheduler.runFor(100 * MILLISECOND);
         }
     }
