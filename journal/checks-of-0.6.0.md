@@ -7,7 +7,7 @@ Nodes had one loop each, and most runs used only the C1 compiler. The tester's s
 ## Method
 
 About 220 calls a second went to 15 hot items and 150 accounts. A transaction had one to three hot items, and often an account, a condition check and a new row.
-Three in five updates had the condition `b >= :amount`. Plain updates and every kind of read used the same items. Clients resent to any node until they had an outcome, and again up to 90 s later.
+About three in five updates had the condition `b >= :amount`. Plain updates and every kind of read used the same items. Clients resent to any node until they had an outcome, and again up to 90 s later.
 
 The stream, or a list in the item, only proposed each item's order of writers. The checker recomputed every version from the calls, and compared it with each read, failed condition, stream image and the final scan.
 It then searched for a cycle among dependencies and real time. A restored backup counted as one read during its command, and a restore to a time as one within 1 s of that time.
@@ -56,7 +56,8 @@ These changes overlapped a fault: 17 splits, 18 backfills with the index's delet
 | `restore --replace` from an archive and from a backup, then a new stream, each with a kill of a leader, during transfers among six hot items | 60d05274 | The sum held in 241 scans. 240 commits were reverted, and no resend confirmed or repeated a reverted one |
 | A table with hot items is deleted, purged and created again, five times, each with a fault | 752493ef | Each of 2,565 commits applied once, and the new table had no older write |
 | A site without leaders is paused during splits, eight times | 752493ef | No error; at most 1.0 s between two commits of a key |
-| The recorder that checked earlier releases, with puts, deletions, batches, unique indexes, expiry, old disks and network faults | 648da8e7, 31b23107 | No violation in 133,020 requests and 43 faults. The second run had 1,561 records; the first did not count them |
+| An eighth run as above, with two kills of the leader site and two halts | c9e300ac | Passed, with 4,298 transactions, 40 inherited records and both kinds of restore |
+| The recorder that checked earlier releases, with puts, deletions, batches, unique indexes, expiry, old disks and network faults | 648da8e7, 31b23107 | No violation in 133,020 requests and 42 faults. The second run had 1,561 records; the first did not count them |
 | `./wold check --conflict-mode exclusive --nodes-per-site 1 --loops 1 --shards 8 --rate 300 --seed 6001` | 752493ef, 0e72e737 | Passed, with 20,349 commits |
 
 ## Findings
