@@ -50,7 +50,16 @@ The p50 is that of the second round. In the first, one starved node had shed its
 - **Loops wait for a core for 15% as long as they run,** against 22% in 0.5.0 and 30% at 5 ms. Pinned loops waited 14 to 23%. The tunnel's process, which has a higher priority, runs 2,700 times a second,
   and a cycle makes all threads runnable at once, so the wait shows bursts and not a fault of the scheduler.
 
-At 1,000/s on one machine, with one node per site, p50 was 42.5, 42.6 and 62.6 ms in one run, for round trips of 40, 40 and 60.
+## A low load
+
+2,000/s on one 32-core machine, with 23250068 and aca76f2c in turn, three times each. Cells are the p50 at sites a and c in ms, whose round trips are 40 and 60.
+
+| nodes per site | 0.5.0 | one cycle |
+| --- | --- | --- |
+| 1 | 51.5, 45.2, 44.9 and 91.6, 65.8, 65.3 | 43.4, 44.2, 42.8 and 63.5, 64.4, 62.9 |
+| 4 | 55.0, 50.3, 49.9 and 74.6, 69.8, 69.4 | 43.8, 44.8, 43.3 and 63.9, 65.0, 63.5 |
+
+The host was busy in the first run of 0.5.0. The whole runs, with start and audit, took 6% more CPU time, which is within 0.5.0's range.
 
 ## Why a cluster refuses work while a fifth is idle
 
