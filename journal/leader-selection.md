@@ -51,6 +51,14 @@ Simulated, with one and with four nodes per site. 0.5.0 has long marks, so only 
 In each case all leaders were at their preferred node 5 s after the fault. With four nodes per site, 0.5.0 still had 9 elsewhere after the slow iterations.
 The overload with four nodes is the least stable case: each node is then at its limit, and a leader moved twice on average.
 
+## On separate machines
+
+[The main job on nine machines](time-breakdown-of-0.6.0.md) **missed its limits by far** with this rule: 4.8 s for a starved leader, 4.5 s for the site's loss, and 7.2 s for its return.
+The logs show that the starved node's leaders began to leave within a second. Three seconds later, the successor and both other leaders were saturated, with 80 to 90% CPU time, and transferred leaders too.
+So leaders in two sites cost every node more CPU time than it had to spare, which neither the prediction nor the simulator includes. Whether that is the messages between sites or code that had never run was not profiled.
+
+A loop's own load now counts only while no other node refuses requests. Waiting 2.5 s instead of 1.5 failed the test of a node that is too slow to lead. The change should limit the second wave of transfers, but not the saturation. **It was tested only in the simulator,** and the other tables here precede it.
+
 ## Stability by size
 
 `LeaderSelectionTest.movesEachLeaderOncePerChange` gives a tenth of the leader site's machines half a core for 9 s, restores them, and then slows every machine to 80%. The larger sizes are an opt-in run, of up to 20 minutes:

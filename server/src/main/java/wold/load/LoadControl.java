@@ -30,6 +30,9 @@ public final class LoadControl {
     /** A loop that batches is over this utilization well below its capacity. */
     private static final int MAX_LIGHT_LOAD_PERCENT = 80;
 
+    /** The delay of the loop's own load counts with 85% at 2% conflicts, and with 6% at 30%. */
+    private static final int SUCCESS_SHARE_EXPONENT = 8;
+
     private final LoopContext context;
     private final AdmissionLevel level;
     private final long maxWaitNanos;
@@ -125,6 +128,14 @@ public final class LoadControl {
                 && informedGateways.add((long) nodeId << Integer.SIZE | loopIndex);
     }
 
+    /**
+     * Leaders in two sites cost every node more CPU time, so a general overload moves none. They also hold marks longer,
+     * which causes more conflicts.
+     */
+    private double getOwnLoadWeight() {
+        return levels.hasCongestedPeer() ? 0 : StrictMath.pow(queue.getSuccessShare(), SUCCESS_SHARE_EXPONENT);
+    }
+
     public double getLevel() {
         return levels.getOwnLevel();
     }
@@ -143,7 +154,7 @@ public final class LoadControl {
             loadMeter.takeSample(
                     queue.hasRunnableWrites() ? queue.getDelayNanos() : 0,
                     readDelayNanos,
-                    queue.getSuccessShare(),
+                    getOwnLoadWeight(),
                     intervalStartNanos < requestExpiryNanos,
                     backgroundQueue.hasSteadyWrites());
         }

@@ -19,12 +19,6 @@ final class LoadMeter {
     /** The backlog of a pause or a failover drains within this time. It would move with the leaders, so it does not count as sustained. */
     private static final long BURST_NANOS = MILLISECONDS.toNanos(1_500);
 
-    /**
-     * Leaders in two sites hold marks longer, which causes more conflicts. So the delay of the loop's own load counts with
-     * 85% at 2% conflicts, and with 6% at 30%.
-     */
-    private static final int SUCCESS_SHARE_EXPONENT = 8;
-
     /** Keeps the wake-ups of a lightly loaded loop from deciding its speed. */
     private static final int SPEED_BIAS_PERCENT = 10;
 
@@ -81,12 +75,12 @@ final class LoadMeter {
      * Updates {@link #getLoad}.
      *
      * @param queueDelayNanos the wait of new writes for the loop's CPU time, which follows the lag
-     * @param successShare the share of the recent writes that had no conflict
+     * @param lastingWeight the share with which a lasting delay counts as sustained if the loop's own load causes it
      */
     void takeSample(
             long queueDelayNanos,
             long readDelayNanos,
-            double successShare,
+            double lastingWeight,
             boolean hasRequests,
             boolean hasSteadyWrites) {
         double elapsedNanos = (double) (tickNanos - sampleNanos);
@@ -111,8 +105,7 @@ final class LoadMeter {
         // A successor would have to read the same rows, so that wait always counts as the loop's own load.
         double ownLoadMillis =
                 cpuShare > MIN_CPU_BOUND_SHARE && !isStarvedSample ? delayMillis : delayMillis - cpuDelayMillis;
-        double ownLoadWeight =
-                tickNanos - undelayedNanos > BURST_NANOS ? StrictMath.pow(successShare, SUCCESS_SHARE_EXPONENT) : 0;
+        double ownLoadWeight = tickNanos - undelayedNanos > BURST_NANOS ? lastingWeight : 0;
         samples.add(new Sample(delayMillis - (1 - ownLoadWeight) * ownLoadMillis, isStarvedSample));
 
         int sparePercent = computeSparePercent(hasSteadyWrites);
