@@ -79,6 +79,9 @@ All on one machine, with SeaweedFS 4.18.
 
 The first run of that suite failed four more, because the first restorable time had milliseconds. Clients that send whole seconds could not have named it.
 
+Two bugs followed from a trial by a model that had not written the code. A key that was limited to one table could import another table's export into its own, because buckets are not limited by key; an import now needs a key for all tables.
+And a published table reported its creation time as `RestoreDateTime`; that now comes from the job, or is absent.
+
 ## Limits
 
 - A takeover starts an incomplete base again, and a catch-up is one checkpoint, which a failure repeats.

@@ -77,7 +77,7 @@ public final class BackupChanges {
         if (backups.runner().isRequester(requester)) {
             return backups.findReservation(published.name())
                     .filter(job -> job.state() == State.RUNNING)
-                    .map(job -> map.withBackups(backups.withJob(job.withState(State.PUBLISHED))))
+                    .map(job -> map.withBackups(backups.withJob(job.withPublication(published.id()))))
                     .orElse(null);
         }
         Recovery recovery =

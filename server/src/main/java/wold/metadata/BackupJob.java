@@ -41,6 +41,9 @@ public record BackupJob(
     public static final String SOURCE_TABLE_ID = "SourceTableId";
     public static final String SOURCE_BACKUP_ID = "SourceBackupId";
 
+    /** The id of the table that a restore has published. */
+    public static final String TARGET_TABLE_NUMBER = "TargetTableNumber";
+
     /** The ordinals are stored. */
     public enum Kind {
         BACKUP,
@@ -122,6 +125,18 @@ public record BackupJob(
 
     public BackupJob withState(State newState) {
         return BackupJobBuilder.builder(this).state(newState).build();
+    }
+
+    /** An import keeps its parameters, with which a resend is compared. */
+    public BackupJob withPublication(int tableId) {
+        Map<String, String> extended = new TreeMap<>(parameters);
+        if (kind != Kind.IMPORT) {
+            extended.put(TARGET_TABLE_NUMBER, Integer.toString(tableId));
+        }
+        return BackupJobBuilder.builder(this)
+                .state(State.PUBLISHED)
+                .parameters(extended)
+                .build();
     }
 
     public BackupJob withProgress(Progress newProgress) {

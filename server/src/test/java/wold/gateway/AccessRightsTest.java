@@ -76,7 +76,7 @@ class AccessRightsTest {
             ExportTableToPointInTime | export-table | {'TableArn':'@ARN','S3Bucket':'bucket'}
             DescribeExport | * | {'ExportArn':'@ARN/export/1'}
             ListExports | * | {'TableArn':'@ARN'}
-            ImportTable | import-table | {'TableCreationParameters':{@NAME}}
+            ImportTable | import-table | {}
             DescribeImport | * | {'ImportArn':'@ARN/import/1'}
             ListImports | * | {'TableArn':'@ARN'}
             ConfigureBackups | manage-cluster | {}
@@ -125,6 +125,15 @@ class AccessRightsTest {
         assertThat(Rights.parseNames(List.of("admin", "read", "backup"), Set.of())
                         .hasRight(Right.EXPORT_TABLE))
                 .isFalse();
+    }
+
+    @Test
+    void permitsAnImportOnlyToAKeyOfAllTables() {
+        String body = "{'TableCreationParameters':{'TableName':'copy'}}";
+        useKey("all", "copy");
+        assertThat(isDenied("ImportTable", body)).isTrue();
+        useKey("import-table");
+        assertThat(isDenied("ImportTable", body)).isFalse();
     }
 
     @Test

@@ -54,6 +54,12 @@ class BackupJobsTest extends RunnerTestBase {
         assertThat(callOperation("Scan", "{'TableName':'indexed','IndexName':'by_tier'}")
                         .findValuesAsString("S"))
                 .containsExactlyInAnyOrder("before", "gold");
+        JsonNode summary = describeTable("plain").path("RestoreSummary");
+        assertThat(summary.path("SourceBackupArn").asString()).isEqualTo(arn);
+        assertThat(arn).startsWith(summary.path("SourceTableArn").asString() + "/backup/");
+        assertThat(summary.path("RestoreDateTime"))
+                .isEqualTo(callOperation("DescribeBackup", "{'BackupArn':'%s'}", arn)
+                        .findPath("BackupCreationDateTime"));
         callOperation("DeleteBackup", "{'BackupArn':'%s'}", arn);
         assertThat(sendRequest("DescribeBackup", "{'BackupArn':'%s'}", arn).getErrorType())
                 .isEqualTo("BackupNotFoundException");
@@ -114,6 +120,8 @@ class BackupJobsTest extends RunnerTestBase {
         assertThat(awaitEnd("Import", resumedArn).path("ImportedItemCount").asInt())
                 .isOne();
         assertThat(scanIds("imported")).containsExactly("january");
+        assertThat(describeTable("imported").path("RestoreSummary").has("RestoreDateTime"))
+                .isFalse();
         assertThat(awaitEnd("Import", failingArn).path("FailureMessage").asString())
                 .contains("duplicates.json");
         assertThat(listTables()).noneMatch(name -> name.startsWith("failed") || name.contains(".restoring"));
@@ -128,7 +136,7 @@ class BackupJobsTest extends RunnerTestBase {
         for (String options : List.of(
                 "'Rights':['read','admin','backup','create-backup']",
                 "'Rights':['restore-backup'],'TableNames':['members']",
-                "'Rights':['restore-backup'],'TableNames':['denied']")) {
+                "'Rights':['all'],'TableNames':['denied']")) {
             JsonNode key = callOperation("CreateAccessKey", "{%s}", options);
             ClusterFile file = client.getClusterFile();
             try (var limited = new AdminClient(new ClusterFile(
@@ -142,6 +150,10 @@ class BackupJobsTest extends RunnerTestBase {
                 assertThat(Stream.of(
                                 sendRequest(limited, "RestoreTableFromBackup", restore),
                                 sendRequest(limited, "DeleteBackup", "{'BackupArn':'" + backupArn + "'}"),
+                                sendRequest(
+                                        limited,
+                                        "ImportTable",
+                                        "{'S3BucketSource':{'S3Bucket':'finance'},'InputFormat':'DYNAMODB_JSON','TableCreationParameters':{'TableName':'denied','KeySchema':[{'AttributeName':'id','KeyType':'HASH'}],'AttributeDefinitions':[{'AttributeName':'id','AttributeType':'S'}]}}"),
                                 sendRequest(limited, "UpdateBackupRunner", "{'Action':'REPORT','Failure':''}")))
                         .extracting(AdminClient.Response::getErrorType)
                         .containsOnly("AccessDeniedException");

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
+import wold.gateway.api.AccessDeniedException;
 import wold.gateway.api.ApiError;
 import wold.gateway.api.ApiException;
 import wold.gateway.api.Call;
@@ -40,6 +41,10 @@ public final class ImportRequests {
     private ImportRequests() {}
 
     public static Runnable prepareImport(Call call) {
+        if (!call.getAccessKey().rights().tableNames().isEmpty()) {
+            throw new AccessDeniedException(
+                    call.getAccessKey(), "import, because a bucket can have the exports of all tables");
+        }
         JsonReader json = call.getJson();
         Map<String, String> parameters = new HashMap<>(Map.of(BackupJob.COMPRESSION, Compression.NONE.name()));
         TableDefinition requested = null;

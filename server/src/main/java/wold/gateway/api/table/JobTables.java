@@ -51,20 +51,34 @@ public final class JobTables {
                             "TableStatus", job.state() == BackupJob.State.DELETING ? "DELETING" : "CREATING");
             TableDescriptions.writeDefinition(json, job.table(), tableArn, Map.of());
             if (job.kind() != BackupJob.Kind.IMPORT) {
-                json.writeObjectPropertyStart("RestoreSummary")
-                        .writeStringProperty("SourceTableArn", formatSourceArn(call, job))
-                        .writeNumberProperty(
-                                "RestoreDateTime",
-                                BigDecimal.valueOf(job.progress().timeMillis(), 3))
-                        .writeBooleanProperty("RestoreInProgress", true);
-                String backupArn = findSourceBackupArn(call, job);
-                if (backupArn != null) {
-                    json.writeStringProperty("SourceBackupArn", backupArn);
-                }
-                json.writeEndObject();
+                writeSource(json.writeObjectPropertyStart("RestoreSummary"), call, job);
+                json.writeBooleanProperty("RestoreInProgress", true).writeEndObject();
             }
             json.writeEndObject();
         });
+    }
+
+    /** Only the job of a restore has its source and its time, so they are omitted for a command's, and once the job is no longer listed. */
+    static void writeCompletedRestore(JsonGenerator json, Call call, TableDefinition table) {
+        if (!table.history().restored()) {
+            return;
+        }
+        json.writeObjectPropertyStart("RestoreSummary");
+        call.getContext().catalog().getBackups().jobs().stream()
+                .filter(job -> job.getParameter(BackupJob.TARGET_TABLE_NUMBER).equals(Integer.toString(table.id())))
+                .findFirst()
+                .ifPresent(job -> writeSource(json, call, job));
+        json.writeBooleanProperty("RestoreInProgress", false).writeEndObject();
+    }
+
+    private static void writeSource(JsonGenerator json, Call call, BackupJob job) {
+        json.writeStringProperty("SourceTableArn", formatSourceArn(call, job))
+                .writeNumberProperty(
+                        "RestoreDateTime", BigDecimal.valueOf(job.progress().timeMillis(), 3));
+        String backupArn = findSourceBackupArn(call, job);
+        if (backupArn != null) {
+            json.writeStringProperty("SourceBackupArn", backupArn);
+        }
     }
 
     public static @Nullable String findSourceBackupArn(Call call, BackupJob job) {

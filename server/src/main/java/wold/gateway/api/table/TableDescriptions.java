@@ -18,6 +18,9 @@ public final class TableDescriptions {
             json.writeStringProperty("TimeToLiveAttributeName", table.timeToLiveAttribute());
         }
         writeDefinition(json, table.withoutDuplicateKeys(), null, Map.of());
+        if (table.history().restored()) {
+            json.writeObjectPropertyStart("RestoreSummary").writeEndObject();
+        }
         json.writeEndObject();
     }
 
@@ -44,12 +47,6 @@ public final class TableDescriptions {
         if (size != null) {
             json.writeNumberProperty("ItemCount", size.itemCount())
                     .writeNumberProperty("TableSizeBytes", size.byteCount());
-        }
-        if (table.history().restored()) {
-            json.writeObjectPropertyStart("RestoreSummary")
-                    .writeNumberProperty("RestoreDateTime", creationSeconds)
-                    .writeBooleanProperty("RestoreInProgress", false)
-                    .writeEndObject();
         }
         TableSettings.writeOptions(json, table);
         ProvisioningMembers.writeTableMembers(json, table.options().provisioning(), creationSeconds);

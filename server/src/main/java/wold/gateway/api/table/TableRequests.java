@@ -410,6 +410,7 @@ public final class TableRequests {
                     call.getAccessKey().rights().hasRight(Right.SCAN) ? table : table.withoutDuplicateKeys(),
                     tableArn,
                     sizesByKeySpace);
+            JobTables.writeCompletedRestore(json, call, table);
             stream.ifPresent(latest -> StreamSpecification.writeMembers(json, call, latest));
             json.writeEndObject();
         });
