@@ -1,7 +1,7 @@
 # Second reading of the changed tests of 0.6.0
 
-A model that had written none of the changes read aca76f2c to c9e300ac: the diffs of all changed or deleted tests, checkers, models, simulator classes, scripts and mutation lists.
-It ran the 0.5.0 form of ten tests on 05a8a258. Any other verdict comes from reading.
+A model that had written none of the changes read aca76f2c to ed2a1a80: the diffs of all changed or deleted tests, checkers, models, simulator classes, scripts and mutation lists.
+It ran the 0.5.0 form of ten test classes, or of their changed cases, on 05a8a258. Any other verdict comes from reading.
 
 **Not read:** new test files, except `LeaderSelectionTest`, `Arrivals` and the later edits of `LeaderChecker`. Of `RecordTest` and `PeerRecordTest` it read only the names. It ran no mutation and no search of seeds.
 
@@ -9,8 +9,8 @@ It ran the 0.5.0 form of ten tests on 05a8a258. Any other verdict comes from rea
 
 | test | change | what it no longer catches |
 | --- | --- | --- |
-| `LeaderSheddingTest.generalOverloadMovesNoLeader` | Deleted with shedding | Leaders that move in a general overload. **The old promise is gone:** 18 of 25 move in 5 s. A new test allows one election per leader |
-| `SlowNodeTest` | Backoffs end at 32 s, not 320 s. "Equally slow" is 1.25 times, not 6. Leaders leave a slow site | Exchanges that never end. Between two sites that are slow only while they lead, **each leader has about 8 elections a minute,** still after 6 minutes. A new test bounds that |
+| `LeaderSheddingTest.generalOverloadMovesNoLeader` | Deleted with shedding | Leaders that move in a general overload. **The old promise is gone:** 25 leaders have 13 elections in 5 s. A new test allows one election per leader |
+| `SlowNodeTest` | Backoffs end at 32 s, not 320 s. "Equally slow" is 1.25 times, not 6. Leaders leave a slow site | Exchanges that never end. Between two sites that are slow only while they lead, **each leader has about 7 elections a minute,** still after 6 minutes. A new test bounds that |
 | `LeaderSelectionTest.movesEachLeaderOncePerChange`, opt-in sizes | 200/s per node instead of 450, 6 s instead of 2, and 13% more elections | Needless elections in large clusters. With 999 machines it [fails even so](leader-selection.md#stability-by-size) |
 | `LargeItemTest.refusesNoReadForTheSizesOfPendingValues` | The two stalled transactions get no second attempt | Sizes beside a second attempt. **The old form fails:** the read reports `CONFLICT` on 12 items, as it may after 600 ms |
 | `WallTimeSearchTest` | Four cases over unindexed records are deleted | A lagging clock and empty pages in a search of records from 0.4.0. That code remains, and `UpgradeTest` covers only its plain case |
